@@ -157,16 +157,18 @@ class Variable {
 
   /// The keys of each shard are read at one instant, and the answer has the age of the oldest of those shards. Empty
   /// until the replica has caught up in all of them.
-  /// Throws Error for a key that is out of range or not subscribed to.
+  /// Throws Error for a key that is out of range or not subscribed to, or a `max_age` that is not positive.
+  /// With `max_age`, that takes the place of the cluster's freshness bound: a fresh answer then has every update that
+  /// was saved longer ago.
   ///
   /// A replica that takes sums asks a witness, for at most kMaxReadKeys, and waits for the answer. If none comes in
   /// time it gives its own totals with their true age, or nothing if those might lack what an earlier answer had.
   /// Inside an observer or Replica::exclusively it never waits.
-  [[nodiscard]] OptionalReading read(std::span<const Key> keys) const;
+  [[nodiscard]] OptionalReading read(std::span<const Key> keys, std::optional<Duration> max_age = {}) const;
   /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
   /// are up to about 0.7 s old, or 2 s under the heaviest load. It gives nothing while they are behind what read() has
   /// given for any of these keys.
-  [[nodiscard]] OptionalReading read_local(std::span<const Key> keys) const;
+  [[nodiscard]] OptionalReading read_local(std::span<const Key> keys, std::optional<Duration> max_age = {}) const;
 
   [[nodiscard]] Watch& watch() const;
 

@@ -197,6 +197,12 @@ tallycast_result tallycast_read(const tallycast_variable* variable, const uint32
 /// TALLYCAST_NOT_READY while that is behind what tallycast_read has given for any of the keys.
 tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                       tallycast_counts* totals, tallycast_freshness* freshness);
+/// As those two, with `max_age_ms` in place of the cluster's freshness bound. It must be above zero.
+tallycast_result tallycast_read_within(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                       uint32_t max_age_ms, tallycast_counts* totals, tallycast_freshness* freshness);
+tallycast_result tallycast_read_local_within(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                             uint32_t max_age_ms, tallycast_counts* totals,
+                                             tallycast_freshness* freshness);
 /// The ids of the replicas that this thread's last read found silent, and of those that held counts back. Each writes
 /// up to `size` of them, and returns how many there are.
 size_t tallycast_last_silent(uint16_t* ids, size_t size);
@@ -214,7 +220,7 @@ tallycast_follower* tallycast_follow(tallycast_variable* variable, const uint32_
 tallycast_result tallycast_unfollow(tallycast_variable* variable, tallycast_follower* follower);
 /// Gives the total of the follower's `nth` key, with no lock or system call. `age_ns` may be NULL. It is as in
 /// tallycast_freshness, at the moment `now_ns`: call tallycast_now() once for each batch. Gives TALLYCAST_OK only if
-/// the total was fresh when it was read, and its age is within `max_age_ms`.
+/// its age is within `max_age_ms`, and enough publishers were heard when it was read.
 tallycast_result tallycast_peek(const tallycast_follower* follower, size_t nth, int64_t now_ns, tallycast_counts* total,
                                 int64_t* age_ns);
 

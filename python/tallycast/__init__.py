@@ -139,13 +139,18 @@ class Variable:
         items = [{"key": key, "bytes": size, "packets": packets} for key, (size, packets) in counts.items()]
         return self.client._call("publish", {"variable": self.name, **times, **more}, json.dumps({"counts": items}))
 
-    def read(self, keys: Iterable[int], require_fresh: bool = False) -> Reading:
-        """Reads 0 to 16,384 keys. With `require_fresh`, stale totals raise Unavailable."""
-        return _reading_of(self.client._call("totals", self._query(keys, require_fresh)))
+    def read(self, keys: Iterable[int], require_fresh: bool = False, max_age_ms: int | None = None) -> Reading:
+        """Reads 0 to 16,384 keys. With `require_fresh`, stale totals raise Unavailable.
 
-    def follow(self, keys: Iterable[int], require_fresh: bool = False) -> Iterator[Reading]:
+        `max_age_ms` takes the place of the cluster's freshness bound.
+        """
+        return _reading_of(self.client._call("totals", self._query(keys, require_fresh, max_age_ms)))
+
+    def follow(
+        self, keys: Iterable[int], require_fresh: bool = False, max_age_ms: int | None = None
+    ) -> Iterator[Reading]:
         """Reads the keys now, and again whenever any has changed. After the first, it waits out any outage."""
-        query = self._query(keys, require_fresh)
+        query = self._query(keys, require_fresh, max_age_ms)
         while True:
             try:
                 answer = self.client._call("totals", query)
@@ -158,12 +163,13 @@ class Variable:
                 query["after"] = answer["version"]
                 yield _reading_of(answer)
 
-    def _query(self, keys: Iterable[int], require_fresh: bool) -> dict[str, str]:
+    def _query(self, keys: Iterable[int], require_fresh: bool, max_age_ms: int | None) -> dict[str, str]:
         if isinstance(keys, range) and keys and keys.step == 1:
             listed = f"{keys[0]}-{keys[-1]}"
         else:
             listed = ",".join(map(str, keys))
-        return {"variable": self.name, "keys": listed} | ({"require": "fresh"} if require_fresh else {})
+        bound = {} if max_age_ms is None else {"max_age_ms": str(max_age_ms)}
+        return {"variable": self.name, "keys": listed} | bound | ({"require": "fresh"} if require_fresh else {})
 
 
 def _reading_of(answer: Any) -> Reading:

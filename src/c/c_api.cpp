@@ -81,12 +81,12 @@ std::size_t hand_over(const std::vector<Item>& items, Item* out, std::size_t siz
 
 tallycast_result read_with(decltype(&Variable::read) read, const tallycast_variable* variable,
                            const std::uint32_t* keys, std::size_t count, tallycast_counts* totals,
-                           tallycast_freshness* freshness) {
+                           tallycast_freshness* freshness, std::optional<Duration> max_age = {}) {
   Freshness& proved = last().freshness = {};
   return guarded(TALLYCAST_ERROR, [&] {
     const std::span out = given(totals, count, "totals");
     std::optional<Reading> reading =
-        (given(variable, "variable")->variable.*read)(ids_of<Key>(given(keys, count, "keys")));
+        (given(variable, "variable")->variable.*read)(ids_of<Key>(given(keys, count, "keys")), max_age);
     if (!reading) {
       return TALLYCAST_NOT_READY;
     }
@@ -100,7 +100,8 @@ tallycast_result read_with(decltype(&Variable::read) read, const tallycast_varia
       *freshness = {age.count(), static_cast<std::uint32_t>(proved.silent_publishers.size()),
                     static_cast<std::uint32_t>(proved.holding_publishers.size())};
     }
-    return proved.fresh && age <= owner_of(variable).freshness_bound() ? TALLYCAST_OK : TALLYCAST_STALE;
+    return proved.fresh && age <= max_age.value_or(owner_of(variable).freshness_bound()) ? TALLYCAST_OK
+                                                                                         : TALLYCAST_STALE;
   });
 }
 
@@ -388,6 +389,19 @@ tallycast_result tallycast_read(const tallycast_variable* variable, const uint32
 tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                       tallycast_counts* totals, tallycast_freshness* freshness) {
   return tallycast::read_with(&tallycast::Variable::read_local, variable, keys, count, totals, freshness);
+}
+
+tallycast_result tallycast_read_within(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                       uint32_t max_age_ms, tallycast_counts* totals, tallycast_freshness* freshness) {
+  return tallycast::read_with(&tallycast::Variable::read, variable, keys, count, totals, freshness,
+                              std::chrono::milliseconds(max_age_ms));
+}
+
+tallycast_result tallycast_read_local_within(const tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                             uint32_t max_age_ms, tallycast_counts* totals,
+                                             tallycast_freshness* freshness) {
+  return tallycast::read_with(&tallycast::Variable::read_local, variable, keys, count, totals, freshness,
+                              std::chrono::milliseconds(max_age_ms));
 }
 
 size_t tallycast_last_silent(uint16_t* ids, size_t size) {

@@ -9,7 +9,7 @@
 
 namespace tallycast::c {
 
-Follower::Follower(const Variable& variable, std::vector<Key> keys, Duration interval, KeyNews& news)
+Follower::Follower(const Variable& variable, std::vector<Key> keys, Duration interval, Duration max_age, KeyNews& news)
     : variable_(variable),
       keys_(std::move(keys)),
       news_(&news),
@@ -22,16 +22,16 @@ Follower::Follower(const Variable& variable, std::vector<Key> keys, Duration int
       throw Error(fmt::format("this replica keeps no total of key {}", raw(key)));
     }
   }
-  thread_ = start_thread([this, interval](const std::stop_token& stop) { run(interval, stop); }, "tc-follower");
+  thread_ = start_thread([=, this](const std::stop_token& stop) { run(interval, max_age, stop); }, "tc-follower");
 }
 
-void Follower::run(Duration interval, const std::stop_token& stop) {
+void Follower::run(Duration interval, Duration max_age, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock held(mutex);
   std::condition_variable_any stopped;
   while (!stop.stop_requested()) {
     const Time next = Clock::now() + interval;
-    if (const std::optional<Reading> reading = variable_.read(keys_)) {
+    if (const std::optional<Reading> reading = variable_.read(keys_, max_age)) {
       keep(*reading);
     }
     stopped.wait_for(held, stop, next - Clock::now(), [] { return false; });

@@ -22,7 +22,7 @@ class Follower {
   };
 
   /// Throws Error for keys that cannot be read. The replica and the news must outlive it.
-  Follower(const Variable& variable, std::vector<Key> keys, Duration interval, KeyNews& news);
+  Follower(const Variable& variable, std::vector<Key> keys, Duration interval, Duration max_age, KeyNews& news);
 
   [[nodiscard]] std::size_t size() const { return keys_.size(); }
   /// Empty before the first answer. It waits for no thread, not even for one that stands still halfway.
@@ -48,7 +48,7 @@ class Follower {
     std::atomic<bool> was_fresh;
   };
 
-  void run(Duration interval, const std::stop_token& stop);
+  void run(Duration interval, Duration max_age, const std::stop_token& stop);
   void keep(const Reading& reading);
 
   Variable variable_;

@@ -24,7 +24,7 @@ struct tallycast_variable {
 struct tallycast_follower {
   tallycast_follower(tallycast_variable& of, std::vector<tallycast::Key> keys, tallycast::Duration interval,
                      tallycast::Duration oldest)
-      : follower(of.variable, std::move(keys), interval, of.news), max_age(oldest) {}
+      : follower(of.variable, std::move(keys), interval, oldest, of.news), max_age(oldest) {}
 
   tallycast::c::Follower follower;
   tallycast::Duration max_age;

@@ -303,14 +303,12 @@ int status(const LookOptions& options) {
              : 1;
 }
 
-int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh) {
+int get(const LookOptions& options, const std::vector<std::string>& prefixes, const FreshnessOptions& freshness) {
   Call call{.path = "/v1/totals"};
   for (const std::string& prefix : prefixes) {
     call.query.emplace_back("prefix", prefix);
   }
-  if (require_fresh) {
-    call.query.emplace_back("require", "fresh");
-  }
+  freshness.add_to(call.query);
   const Viewer viewer(options);
   return viewer.show(viewer.ask(call), render_totals);
 }

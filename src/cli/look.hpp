@@ -8,6 +8,7 @@
 #include <vector>
 
 #include <map>
+#include "cli/freshness_options.hpp"
 #include "cli/limits.hpp"
 
 namespace tallycast::cli {
@@ -39,7 +40,7 @@ struct AttackOptions {
 
 /// Fails unless every node is ready, and none is blind. With a replica named, shows only that one.
 int status(const LookOptions& options);
-int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh);
+int get(const LookOptions& options, const std::vector<std::string>& prefixes, const FreshnessOptions& freshness);
 int alerts(const LookOptions& options);
 int attacks(const LookOptions& options, const AttackOptions& asked);
 int bans(const LookOptions& options);

@@ -50,6 +50,12 @@ CLI::Validator between(double least, double most) {
   return {check, ""};
 }
 
+void add_freshness_options(CLI::App& command, FreshnessOptions& options, const std::string& if_required) {
+  command.add_flag("--require-fresh", options.is_required, if_required);
+  command.add_option("--max-age-ms", options.max_age_ms, "Call totals fresh up to this age [the cluster's bound]")
+      ->check(between(1, UINT32_MAX));
+}
+
 class CommandLine {
  public:
   CommandLine() {
@@ -263,7 +269,7 @@ class CommandLine {
     CLI::App& totals =
         add_look("get", "Print the totals of prefixes", [this] { return get(look_, prefixes_, fresh_); });
     totals.add_option("prefix,--prefix", prefixes_, "Tracked prefixes")->required()->type_name("CIDR");
-    totals.add_flag("--require-fresh", fresh_, "Fail instead of printing stale totals");
+    add_freshness_options(totals, fresh_, "Fail instead of printing stale totals");
     add_look("alerts", "List active and recent alerts", [this] { return alerts(look_); });
     CLI::App& advice =
         add_look("limits", "Suggest limits from recorded peaks, and show what the rules would have flagged",
@@ -452,7 +458,7 @@ class CommandLine {
                          "Save each shard's counts by themselves, and print each one's outcome");
       } else if (action != list_variables) {
         command.add_option("keys", options->keys, "Such as 3,7,100-199")->required();
-        command.add_flag("--require-fresh", options->require_fresh, "Print no stale totals");
+        add_freshness_options(command, options->freshness, "Print no stale totals");
       }
     };
     add("list", "List the variables and their numbers of keys", list_variables);
@@ -546,7 +552,7 @@ class CommandLine {
   DraftOptions draft_;
   bool no_reload_ = false;
   bool once_ = false;
-  bool fresh_ = false;
+  FreshnessOptions fresh_;
 };
 
 }  // namespace

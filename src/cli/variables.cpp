@@ -40,9 +40,7 @@ int exit_status_of(const Answer& answer) {
 
 Call totals_call(const ThinOptions& options) {
   Call call{"/v1/totals", {{"variable", options.variable}, {"keys", options.keys}}};
-  if (options.require_fresh) {
-    call.query.emplace_back("require", "fresh");
-  }
+  options.freshness.add_to(call.query);
   return call;
 }
 

@@ -7,6 +7,8 @@
 
 #include "cli/reshard.hpp"
 
+#include "cli/freshness_options.hpp"
+
 namespace tallycast::cli {
 
 /// Through a witness if any answers, and otherwise as change_variable() does for a stopped cluster.
@@ -21,7 +23,7 @@ struct ThinOptions {
   std::string variable;
   /// As in the HTTP call.
   std::string keys;
-  bool require_fresh = false;
+  FreshnessOptions freshness;
   /// Each is KEY:BYTES:PACKETS.
   std::vector<std::string> counts;
   bool split = false;

@@ -126,6 +126,22 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
         await_totals(client.variable("errors"), {69999: (2**64 - 1, 1), 79999: (0, 0)})
 
 
+def test_a_caller_names_its_own_freshness_bound(library, monkeypatch):
+    library.stop(("witness", 0), ("witness", 1))
+    monkeypatch.setenv("TALLYCAST_URL", library.url)
+    monkeypatch.setenv("TALLYCAST_TOKEN", library.token)
+    with tallycast.Client(library.url, library.token) as client:
+        greetings = client.variable("greetings")
+        eventually(lambda: not insist(greetings.read, [0]).fresh)
+        assert insist(greetings.read, [0], True, 3_600_000).age_ms > 20
+        assert not insist(greetings.read, [0], False, 1).fresh
+        with pytest.raises(tallycast.Error, match="max_age_ms"):
+            greetings.read([0], max_age_ms=0)
+    read = "variables read greetings 0 --require-fresh".split()
+    assert eventually(lambda: run(*read, "--max-age-ms", "3600000")).stdout.startswith("0 0 0 ")
+    run(*read, status=1)
+
+
 @pytest.mark.parametrize("status", [200, 408, 429, 500, 502, 503])
 @pytest.mark.parametrize("body", [b'{"error": "no answer"}', b'{"error": {"code": 1}}', b"{}"])
 def test_a_publish_that_a_gateway_answers_for_has_an_unknown_outcome(status, body, monkeypatch):

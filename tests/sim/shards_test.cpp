@@ -202,12 +202,12 @@ class ShardedWorld final : private Observer {
       std::vector<Counts> totals(keys.size());
       ShardSet shards;
       totals.resize(replica.read_own(0, keys, totals, shards) ? keys.size() : 0);
-      judge(keys, totals, replica.freshness(shards, now_), *calls);
+      judge(keys, totals, replica.freshness(shards, replica.bound_of({}), now_), *calls);
       return;
     }
     const auto done = [this, keys, calls](const std::optional<WholeAnswer>& answer) {
       const WholeAnswer whole = answer.value_or(WholeAnswer{});
-      judge(keys, whole.totals, whole.freshness(cluster_, now_), *calls);
+      judge(keys, whole.totals, whole.freshness(cluster_, cluster_.tuning.freshness_bound, now_), *calls);
     };
     replica.read_sums(0, keys, true, done, now_);
   }

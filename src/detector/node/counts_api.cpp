@@ -42,9 +42,10 @@ Json totals_json(const std::vector<std::string_view>& prefixes, const std::vecto
   return list;
 }
 
-Reading read(const Variable& variable, std::span<const Key> keys, bool local) {
-  std::optional<Reading> reading = local ? variable.read_local(keys) : variable.read(keys);
-  if (!reading && local && variable.read_local({})) {
+Reading read(const Variable& variable, std::span<const Key> keys, const TotalsRequest& asked) {
+  std::optional<Reading> reading =
+      asked.local ? variable.read_local(keys, asked.max_age) : variable.read(keys, asked.max_age);
+  if (!reading && asked.local && variable.read_local({})) {
     throw HttpError(http_status::kUnavailable,
                     "the replica's own totals of these are behind an earlier answer; ask again later, "
                     "or without source=local");
@@ -229,7 +230,7 @@ Response CountsApi::totals_by_key(std::string_view name, const Request& request)
     }
   }
   const std::optional<std::string_view> after = single_value(request, "after");
-  Reading reading = read(variable, asked.keys, asked.local);
+  Reading reading = read(variable, asked.keys, asked);
   if (after && after == version_of(reading)) {
     const absl::Cleanup leave = [this] { --following_; };
     if (const unsigned most = connection_limit() / 4; ++following_ > most) {
@@ -237,7 +238,7 @@ Response CountsApi::totals_by_key(std::string_view name, const Request& request)
     }
     for (const Time end = Clock::now() + kFollowLimit; after == version_of(reading) && Clock::now() < end;) {
       std::this_thread::sleep_for(kFollowEvery);
-      reading = read(variable, asked.keys, asked.local);
+      reading = read(variable, asked.keys, asked);
     }
   }
   fmt::memory_buffer totals;
@@ -261,7 +262,7 @@ Response CountsApi::totals(const Request& request) {
   for (const ingest::Prefix& prefix : asked.prefixes) {
     keys.push_back(key_of(*table, prefix));
   }
-  const Reading reading = read(traffic(), keys, asked.local);
+  const Reading reading = read(traffic(), keys, asked);
   std::vector<Counts> own(keys.size());
   std::ranges::transform(keys, reading.even_if_stale(), own.begin(),
                          std::bind_front(&ingest::PrefixTable::own_part, table));
@@ -275,7 +276,8 @@ Response CountsApi::totals(const Request& request) {
 
 Response CountsApi::answer(const TotalsRequest& asked, const Reading& reading, const std::string& totals,
                            std::string_view version) const {
-  const Freshness freshness = aged(reading.freshness(), Clock::now() - reading.at(), freshness_bound_);
+  const Freshness freshness =
+      aged(reading.freshness(), Clock::now() - reading.at(), asked.max_age.value_or(freshness_bound_));
   Json head = to_json(freshness);
   if (asked.require_fresh && !freshness.fresh) {
     head["error"] = "the totals are stale";

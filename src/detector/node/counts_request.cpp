@@ -175,12 +175,18 @@ bool may_split(const Request& request) { return is_set(request, "split", "true")
 TotalsRequest parse_totals(const Request& request) {
   TotalsRequest totals{.require_fresh = is_set(request, "require", "fresh"),
                        .local = is_set(request, "source", "local")};
+  if (const std::optional<std::string_view> text = single_value(request, "max_age_ms")) {
+    totals.max_age = std::chrono::milliseconds(ingest::parse_number(*text).value_or(0));
+    if (totals.max_age == Duration{}) {
+      malformed("max_age_ms must be a whole number above zero");
+    }
+  }
   if (single_value(request, "variable")) {
-    request.allow_only({"variable", "keys", "after", "require", "source"});
+    request.allow_only({"variable", "keys", "after", "require", "source", "max_age_ms"});
     totals.keys = parse_keys(single_value(request, "keys"));
     return totals;
   }
-  request.allow_only({"prefix", "require", "source"});
+  request.allow_only({"prefix", "require", "source", "max_age_ms"});
   const std::vector<std::string_view> texts = request.values("prefix");
   if (texts.empty() || texts.size() > kMaxPrefixesInRead) {
     malformed(fmt::format("name 1 to {} prefixes, each as prefix=CIDR", kMaxPrefixesInRead));

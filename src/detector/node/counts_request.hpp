@@ -44,6 +44,8 @@ struct TotalsRequest {
   bool local = false;
   /// In place of the prefixes, where it names a variable.
   std::vector<Key> keys;
+  /// In place of the cluster's freshness bound.
+  std::optional<Duration> max_age;
 };
 
 /// The query of /v1/totals.

@@ -142,21 +142,21 @@ std::vector<PublishPart> Variable::publish_in_parts(std::span<const Entry> entri
   return parts;
 }
 
-OptionalReading Variable::read(std::span<const Key> keys) const {
+OptionalReading Variable::read(std::span<const Key> keys, std::optional<Duration> max_age) const {
   if (!driver_->totals().takes_sums()) {
-    return read_local(keys);
+    return read_local(keys, max_age);
   }
   require_subscribed(*this, keys);
   if (keys.size() > kMaxReadKeys) {
     throw Error(fmt::format("a read from a witness has at most {} keys, not {}; read_local takes any number",
                             kMaxReadKeys, keys.size()));
   }
-  return OptionalReading(driver_->read_sums(index_, keys));
+  return OptionalReading(driver_->read_sums(index_, keys, driver_->totals().bound_of(max_age)));
 }
 
-OptionalReading Variable::read_local(std::span<const Key> keys) const {
+OptionalReading Variable::read_local(std::span<const Key> keys, std::optional<Duration> max_age) const {
   require_subscribed(*this, keys);
-  return OptionalReading(driver_->read_own(index_, keys));
+  return OptionalReading(driver_->read_own(index_, keys, driver_->totals().bound_of(max_age)));
 }
 
 Watch& Variable::watch() const {

@@ -122,7 +122,7 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   return waiters(shard).add(variable, entries, *number, last_in_rates());
 }
 
-std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
+std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys, Duration bound) {
   const Cluster& cluster = context().cluster;
   std::optional<WholeAnswer> answer;
   auto held = lock();
@@ -144,16 +144,16 @@ std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::spa
       return std::nullopt;
     }
     const Time now = Clock::now();
-    Freshness freshness = answer->freshness(cluster, now);
+    Freshness freshness = answer->freshness(cluster, bound, now);
     // An answer that came fresh has aged while this thread waited for a core, and a new one takes only a round trip.
     if (freshness.fresh || overdue == kNever || came == kNever || tries == kMostTriesOfRead ||
-        !answer->freshness(cluster, came).fresh) {
+        !answer->freshness(cluster, bound, came).fresh) {
       return Reading(std::move(freshness), std::move(answer->totals), now);
     }
   }
 }
 
-std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys) {
+std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys, Duration bound) {
   std::vector<Counts> totals(keys.size());
   std::unique_lock alone(reading_long_, std::defer_lock);
   auto held = lock();
@@ -188,7 +188,7 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
     }
   }
   const Time now = Clock::now();
-  return Reading(totals_.freshness(shards, now), std::move(totals), now);
+  return Reading(totals_.freshness(shards, bound, now), std::move(totals), now);
 }
 
 /// The thread that publishes moves the counts in parts, and signals between them. It makes no update meanwhile, which

@@ -34,8 +34,8 @@ class ReplicaDriver final : public Driver, private Audience {
   /// PublishResult::in_rates of the calling thread's last publish, before that has settled.
   static bool& last_in_rates();
   /// Only at a replica that takes sums. It waits for a witness, unless that would hold up the replica's thread.
-  std::optional<Reading> read_sums(std::uint32_t variable, std::span<const Key> keys);
-  std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys);
+  std::optional<Reading> read_sums(std::uint32_t variable, std::span<const Key> keys, Duration bound);
+  std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys, Duration bound);
   /// Replaces each key's unpublished counts. Empty entries and keys out of range are dropped.
   void revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise);
   /// That of Replica.

@@ -106,6 +106,24 @@ TEST_F(CApi, APublishGivesItsStamps) {
   tallycast_close(replica, 0);
 }
 
+TEST_F(CApi, ACallerNamesItsOwnFreshnessBound) {
+  cluster.tuning.max_silent_share = 1;
+  save_cluster(cluster, file);
+  start_nodes();
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  const tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  ASSERT_TRUE(comes_to(traffic, TALLYCAST_OK, {1, 2}));
+  nodes.clear();
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(tallycast_read(traffic, &key, 1, &counts, nullptr), TALLYCAST_STALE);
+  for (const auto read : {&tallycast_read_within, &tallycast_read_local_within}) {
+    EXPECT_EQ(read(traffic, &key, 1, 3'600'000, &counts, nullptr), TALLYCAST_OK);
+    EXPECT_EQ(read(traffic, &key, 1, 50, &counts, nullptr), TALLYCAST_STALE);
+    EXPECT_EQ(read(traffic, &key, 1, 0, &counts, nullptr), TALLYCAST_ERROR);
+  }
+  tallycast_close(replica, 0);
+}
+
 TEST_F(CApi, AReloadTakesInRetiredAndAddedReplicas) {
   Cluster earlier = cluster;
   earlier.replicas.resize(1);

@@ -44,7 +44,7 @@ class Growth : public Unstarted, public testing::WithParamInterface<Shape> {
   static bool comes_to(const Replica& replica, std::string_view name, std::uint32_t key, Counts total) {
     return std::ranges::all_of(std::array{&Variable::read, &Variable::read_local}, [&](auto read) {
       return eventually([&] {
-        const std::optional<Reading> reading = (replica.variable(name).*read)(std::array{Key{key}});
+        const std::optional<Reading> reading = (replica.variable(name).*read)(std::array{Key{key}}, std::nullopt);
         return reading && reading->even_if_stale()[0] == total;
       });
     });

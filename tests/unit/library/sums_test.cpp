@@ -61,6 +61,28 @@ TEST_F(Sums, ATotalIsReadFreshAndThenReachesEveryReplicasOwnMemory) {
   EXPECT_EQ(own(*join(2), kManyKeys - 1), (Counts{3, 9}));
 }
 
+TEST_F(Sums, ACallerNamesItsOwnFreshnessBound) {
+  const auto replica = join(0);
+  const auto other = join(1);
+  const Variable traffic = replica->variable("traffic");
+  const std::array keys{Key{1}};
+  for (const auto read : {&Variable::read, &Variable::read_local}) {
+    const auto is_fresh = [&](Duration max_age) {
+      const std::optional<Reading> reading = (traffic.*read)(keys, max_age);
+      return reading && reading->freshness().fresh;
+    };
+    EXPECT_TRUE(eventually([&] { return is_fresh(1h); }));
+    EXPECT_FALSE(is_fresh(1ns));
+    EXPECT_THAT([&] { is_fresh(0ms); }, ThrowsMessage<Error>(HasSubstr("above zero")));
+  }
+  // No bound makes up for the publishers that are missing.
+  other->stop(0s);
+  EXPECT_TRUE(eventually([&] {
+    const std::optional<Reading> reading = traffic.read(keys, 1h);
+    return reading && reading->freshness().age && !reading->freshness().fresh;
+  }));
+}
+
 TEST_F(Sums, AProofFromBeforeItsStartDoesNotCatchAReplicaUp) {
   Replica late(cluster, 2);
   const auto writer = join(0);

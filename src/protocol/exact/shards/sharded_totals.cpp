@@ -15,12 +15,18 @@ void scatter(std::span<const Counts> part, std::span<const std::size_t> places, 
   }
 }
 
+Freshness judged(Freshness freshness, Duration bound, const Cluster& cluster) {
+  freshness.fresh = freshness.age && *freshness.age <= bound && has_enough_publishers(cluster, freshness);
+  return freshness;
+}
+
 }  // namespace
 
-Freshness WholeAnswer::freshness(const Cluster& cluster, Time now) const {
+Freshness WholeAnswer::freshness(const Cluster& cluster, Duration bound, Time now) const {
   std::optional<Freshness> whole;
   for (const Part& part : parts) {
-    add_freshness(whole, freshness_of(cluster, part.standing, part.current, part.listed, now), part.shard, cluster);
+    add_freshness(whole, judged(freshness_of(cluster, part.standing, part.current, part.listed, now), bound, cluster),
+                  part.shard, cluster);
   }
   return whole.value_or(Freshness{});
 }
@@ -63,12 +69,20 @@ bool ShardedTotals::caught_up() const {
 
 bool ShardedTotals::caught_up_in_part() const { return std::ranges::any_of(shards_, &OwnTotals::caught_up); }
 
-Freshness ShardedTotals::freshness(const ShardSet& shards, Time now) const {
+Duration ShardedTotals::bound_of(std::optional<Duration> max_age) const {
+  if (max_age && *max_age <= Duration{}) {
+    throw Error("the most age of a read must be above zero");
+  }
+  return max_age.value_or(cluster_->tuning.freshness_bound);
+}
+
+Freshness ShardedTotals::freshness(const ShardSet& shards, Duration bound, Time now) const {
   std::optional<Freshness> whole;
   for (const std::uint8_t shard : followed_) {
     if (shards.test(shard)) {
-      add_freshness(whole, shards_[shard]->caught_up() ? shards_[shard]->freshness(now) : Freshness{}, shard,
-                    *cluster_);
+      add_freshness(
+          whole, shards_[shard]->caught_up() ? judged(shards_[shard]->freshness(now), bound, *cluster_) : Freshness{},
+          shard, *cluster_);
     }
   }
   return whole.value_or(Freshness{});

@@ -22,7 +22,7 @@ struct WholeAnswer {
   std::vector<Counts> totals;
   std::vector<Part> parts;
 
-  [[nodiscard]] Freshness freshness(const Cluster& cluster, Time now) const;
+  [[nodiscard]] Freshness freshness(const Cluster& cluster, Duration bound, Time now) const;
 };
 
 /// It belongs to the first thread. At a replica that takes updates, it only reads the ShardedReplica. At any other, it
@@ -45,7 +45,7 @@ class ShardedTotals final : public Multiplexer {
   /// In every shard of which it keeps totals, and in at least one.
   [[nodiscard]] bool caught_up() const;
   [[nodiscard]] bool caught_up_in_part() const;
-  [[nodiscard]] Freshness freshness(Time now) const { return freshness(ShardSet().set(), now); }
+  [[nodiscard]] Freshness freshness(Time now) const { return freshness(ShardSet().set(), bound_of({}), now); }
   [[nodiscard]] std::vector<UpdateId> positions() const;
 
   /// A read concerns the shards of its keys, or with no keys, those that have any of the variable. It gives nothing
@@ -54,7 +54,9 @@ class ShardedTotals final : public Multiplexer {
   [[nodiscard]] bool read_own(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals,
                               ShardSet& shards);
   /// Of its own totals in those shards.
-  [[nodiscard]] Freshness freshness(const ShardSet& shards, Time now) const;
+  [[nodiscard]] Freshness freshness(const ShardSet& shards, Duration bound, Time now) const;
+  /// The freshness bound of a read whose caller may have named one. Throws Error unless it is positive.
+  [[nodiscard]] Duration bound_of(std::optional<Duration> max_age) const;
   /// As SumsTaker::read, or unless `may_wait`, as read_without_waiting. `done` may be called before this returns.
   Time read_sums(std::uint32_t variable, std::span<const Key> keys, bool may_wait,
                  std::function<void(std::optional<WholeAnswer>)> done, Time now);
