@@ -8,18 +8,22 @@
 
 namespace tallycast {
 
-/// One datagram of a rollup. The first pages hold its head, and the rest hold keys.
+/// One datagram of a rollup. The first pages hold its head, and the rest hold keys. Any spares follow them.
 struct RollupPage {
   static constexpr Kind kKind = Kind::kRollup;
-  static constexpr std::size_t kOverhead = 22;
+  static constexpr std::size_t kOverhead = 23;
+  /// The spares cover each page's data and the length before that, so a page has this much less room than a spare.
+  static constexpr std::size_t kLengthBytes = 4;
   /// These two come first, because an echo returns only the start of a body.
   std::uint64_t rollup = 0;
   std::uint32_t index = 0;
   std::uint32_t pages = 0;
   std::uint16_t head_pages = 0;
+  /// In each group.
+  std::uint8_t spares = 0;
   Bytes data;
 
-  static void fields(auto& io, auto& m) { io(m.rollup, m.index, m.pages, m.head_pages, m.data); }
+  static void fields(auto& io, auto& m) { io(m.rollup, m.index, m.pages, m.head_pages, m.spares, m.data); }
 };
 
 /// How current a witness's totals are. Times are nanoseconds on its own clock.
@@ -35,8 +39,12 @@ struct Standing {
   /// One bit for each publisher.
   Buffer silent;
   Buffer holding;
+  /// By how much the distance to the other witnesses may make its proofs older, with nothing wrong.
+  std::int64_t slack_ns = 0;
 
-  static void fields(auto& io, auto& m) { io(m.run, m.at_ns, m.proven_ns, m.current_ns, m.silent, m.holding); }
+  static void fields(auto& io, auto& m) {
+    io(m.run, m.at_ns, m.proven_ns, m.current_ns, m.silent, m.holding, m.slack_ns);
+  }
 };
 
 /// One stream's place in the two vectors of a rollup.
@@ -125,8 +133,14 @@ struct Query {
   std::vector<Key> keys;
   /// That of the asker's last answer. Totals that are known to hold it need no proof.
   VectorName after;
+  /// In a poll of a replica that takes rollups: its quickest round trip to this witness lately, and how many of a
+  /// million pages the switches have not brought.
+  std::uint32_t round_trip_us = 0;
+  std::uint32_t lost_pages = 0;
 
-  static void fields(auto& io, auto& m) { io(m.ticket, m.wants_proof, m.stuck_us, m.variable, m.keys, m.after); }
+  static void fields(auto& io, auto& m) {
+    io(m.ticket, m.wants_proof, m.stuck_us, m.variable, m.keys, m.after, m.round_trip_us, m.lost_pages);
+  }
 };
 
 /// A rollup whose sending has ended.
@@ -135,13 +149,16 @@ struct SentRollup {
   std::uint64_t id = 0;
   std::uint32_t pages = 0;
   std::uint16_t head_pages = 0;
+  std::uint8_t spares = 0;
   /// Of its standing.
   std::int64_t cut_ns = 0;
   std::int64_t proven_ns = 0;
   /// A switch echoed it to the end.
   bool multicast = false;
 
-  static void fields(auto& io, auto& m) { io(m.id, m.pages, m.head_pages, m.cut_ns, m.proven_ns, m.multicast); }
+  static void fields(auto& io, auto& m) {
+    io(m.id, m.pages, m.head_pages, m.spares, m.cut_ns, m.proven_ns, m.multicast);
+  }
 };
 
 /// What a witness has last heard from one that sends rollups.

@@ -1,7 +1,7 @@
 # Trouble does not multiply datagrams.
 mutant(all_neighbours_fetch ThePagesThatALeafLosesAreFetchedAboutOnce P10 exact/sums/page_sources.cpp "std::bit_width(turn)" "0")
 mutant(pages_not_passed_on ThePagesThatALeafLosesAreFetchedAboutOnce P10 exact/sums/page_sources.cpp
-       "context_->network.send(*leaf, page.bytes());" "")
+       "context_->network.send(*hub, page.bytes());" "")
 mutant(one_neighbour_fetches NeighboursTakeOverFromThoseThatAreDead P10 exact/sums/page_sources.cpp "std::bit_width(turn)"
        "1000 * turn")
 mutant(rates_from_all_switches AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore P10 fast/lane/link.cpp "needs_all ? all"

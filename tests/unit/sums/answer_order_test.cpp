@@ -29,7 +29,7 @@ TEST(AnswerOrder, AReadAfterALocalOneWaitsForAProofOnlyIfTheWitnessHasShownNone)
     reads.on_reply(0, {.ticket = {1, to_ns(now)}, .standing = {7, to_ns(now), to_ns(now - 5ms), to_ns(now - 5ms)}},
                    now);
     reads.shown({.obtained = rollup_came});
-    reads.start(0, std::array{Key{1}}, nullptr, 1s, now);
+    reads.start(0, std::array{Key{1}}, nullptr, {{{1s}, {1s}, {1s}}}, now);
     return serving.receive(rig::replica(0), Frame(replica.take().at(0).plain)).value().wants_proof;
   };
   EXPECT_TRUE(wants_proof(rig::kStart, rig::kStart + 1ms));

@@ -34,7 +34,7 @@ TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
     for (const Segment& segment : segments.all()) {
       draft.add(segment.lane, {Buffer(8)});
     }
-    const Rollup rollup = draft.sign(sender.context, totals.pool(), false).value();
+    Rollup rollup = draft.sign(sender.context, totals.pool(), false).value();
     intake.on_page(sender.context.self, Frame(rollup.frame(0)), kStart);
   }
   std::set<NodeId> asked;
@@ -116,7 +116,7 @@ class LostPages : public testing::Test {
     for (const Segment& segment : segments.all()) {
       draft.add(segment.lane, std::vector(std::exchange(lost_pages, 0), Buffer(8)));
     }
-    const Rollup rollup = draft.sign(maker.context, totals.pool(), from == 0).value();
+    Rollup rollup = draft.sign(maker.context, totals.pool(), from == 0).value();
     intake.on_page(rig::kSwitch, Frame(rollup.frame(0)), now);
     intake.poll(5ms, false, now);
     return rollup.id();

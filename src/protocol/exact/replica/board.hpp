@@ -30,8 +30,8 @@ struct PublisherNews {
   Mark made;
   Time at;
   PathTimes path;
-  /// As SwitchLink has it.
-  std::optional<NodeId> shared_leaf;
+  /// For PageSources.
+  std::optional<NodeId> hub;
 };
 
 /// From the first thread's KeeperMachine. Any change wakes the fast thread.

@@ -68,7 +68,10 @@ void ReplicaMachine::tell_keeper(bool has_saving_stopped, Time now) {
   news.made = state.is_registered ? publisher_.extent().first : Mark{};
   news.at = now;
   news.path = {link_.timeout(), link_.last_round_trip()};
-  news.shared_leaf = link_.shared_leaf();
+
+  const bool shares_switch =
+      context_->cluster.leaves.empty() && context_->places.same_region(link_.current(), context_->self);
+  news.hub = shares_switch ? link_.current() : link_.shared_leaf();
   board_->publisher.publish();
   if (std::exchange(told_, state) != state) {
     board_->wake_keeper();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/exact/sums/timing.hpp"
 
@@ -41,6 +42,7 @@ OwnTopicSet rollup_topics(const Segments& segments, const RolledTotals& totals, 
   for (std::size_t index = 0; index < segments.all().size(); ++index) {
     for (const bool for_catching_up : {false, needs_whole}) {
       topics.set(own_index(rollup_topic(for_catching_up, kRollupLanes)));
+      topics.set(own_index(rollup_topic(for_catching_up, kLaneOfSpares)), totals.takes_all());
       if (totals.takes(index)) {
         topics.set(own_index(rollup_topic(for_catching_up, segments.all()[index].lane)));
       }
@@ -68,9 +70,9 @@ SumsTaker::SumsTaker(Context& context, const PublisherNews& publisher, Observer&
     for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
       totals_->added[context.layout.variable_of(topic)] = context.layout.is_catch_all(topic);
     }
-    intake_.emplace(context, segments_, *totals_, PageSources(context, publisher.shared_leaf),
+    intake_.emplace(context, segments_, *totals_, PageSources(context, publisher.hub),
                     std::bind_front(&SumsTaker::on_adopted, this));
-    peers_.emplace(context, publisher.path, segments_, *totals_, [this](Time now) {
+    peers_.emplace(context, publisher.path, segments_, *totals_, topics, [this](Time now) {
       intake_->forget_all();
       on_advanced(true, now);
     });
@@ -104,7 +106,10 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
     witness.clock = clock;
     witness.replied = now;
     witness.round_trip.sample(clock.sent, std::max(clock.sent, now - context_->waited));
-    witness.lag = Duration(reply.standing.at_ns - reply.standing.proven_ns);
+    witness.quickest.observe(std::max(Duration{}, now - context_->waited - clock.sent), now);
+    witness.lag =
+        std::max(Duration{}, Duration(reply.standing.at_ns - reply.standing.proven_ns - reply.standing.slack_ns));
+    witness.proven = clock.earliest(reply.standing.proven_ns);
     witness.on_schedule = reply.on_schedule;
     // The reply to a read serves as that to a poll, but only a poll can ask for a whole rollup.
     if (!stuck_since_) {
@@ -112,15 +117,16 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
     }
     take_lists(witness, reply.standing, now);
     if (intake_) {
-      intake_->set_timeout(from, witness.round_trip.timeout());
-      intake_->on_announced(from, reply.rollup, false, now);
+      intake_->set_timeout(from, witness.timeout());
+      const Duration detour = std::max(publisher_->path.timeout - witness.timeout(), Duration{});
+      intake_->on_announced(from, reply.rollup, false, detour, now);
       // One that was cut before this replica began to wait may not lead to the rollups that it has.
       if (clock.earliest(reply.whole.cut_ns) >= intake_->wants_whole_since()) {
-        intake_->on_announced(from, reply.whole, true, now);
+        intake_->on_announced(from, reply.whole, true, detour, now);
       }
       prove();
     } else {
-      caught_up_ = caught_up_ || clock.earliest(reply.standing.proven_ns) >= started_;
+      caught_up_ = caught_up_ || witness.proven >= started_;
     }
   }
   reads_.on_reply(index_of(from), reply, now);
@@ -188,7 +194,7 @@ void SumsTaker::prove_by_own_updates() {
 }
 
 Duration SumsTaker::timeout(const Witness& witness) const {
-  return std::max(publisher_->path.timeout, witness.round_trip.timeout());
+  return std::max(publisher_->path.timeout, witness.timeout());
 }
 
 Duration SumsTaker::least_timeout(Time now) const {
@@ -199,6 +205,21 @@ Duration SumsTaker::least_timeout(Time now) const {
     }
   }
   return least.value_or(publisher_->path.timeout);
+}
+
+/// A witness that has become slow is given no longer than a quick one would take from that distance.
+Reads::Paths SumsTaker::paths(Time now) const {
+  Reads::Paths paths;
+  for (std::size_t index = 0; index < witnesses_.size(); ++index) {
+    const Witness& witness = witnesses_[index];
+    Duration least = timeout(witness);
+    for (const Witness& other : witnesses_) {
+      const Duration farther = std::max(witness.least() - other.least(), Duration{});
+      least = answers(other, now) ? std::min(least, timeout(other) + farther + (farther / 8)) : least;
+    }
+    paths.at(index) = {least, witness.least()};
+  }
+  return paths;
 }
 
 bool SumsTaker::answers(const Witness& witness, Time now) const {
@@ -216,7 +237,7 @@ bool SumsTaker::is_starved(Time now) const {
   const Duration patience = sums::kRollupOverdue + sums::kStalled + least_timeout(now);
   const auto sends = [&](const Witness& one) { return one.on_schedule && answers(one, now); };
   const auto has_more = [&](const Witness& one) {
-    return answers(one, now) && one.clock.sent - one.lag > own_.proven + sums::kRollupInterval;
+    return answers(one, now) && one.proven > own_.proven + sums::kRollupInterval;
   };
   return now - (caught_up_ ? intake_->heard_at() : started_) > patience && std::ranges::none_of(witnesses_, sends) &&
          std::ranges::any_of(witnesses_, has_more);
@@ -264,7 +285,7 @@ Time SumsTaker::read(std::uint32_t variable, std::span<const Key> keys, Reads::D
     }
     done(std::move(answer));
   };
-  return reads_.start(variable, keys, std::move(give), least_timeout(now), now);
+  return reads_.start(variable, keys, std::move(give), paths(now), now);
 }
 
 std::vector<UpdateId> SumsTaker::positions() const {
@@ -272,7 +293,8 @@ std::vector<UpdateId> SumsTaker::positions() const {
 }
 
 /// Replicas that need one at the same time choose alike, and so share one multicast. The last witness is the least
-/// likely to be busy with the other rollups.
+/// likely to be busy with the other rollups. But the vectors of witnesses that are far apart seldom cover each other,
+/// so the sender's next rollups may not lead on from another region's. Its region therefore comes first.
 std::size_t SumsTaker::choose_whole_source(Time now) const {
   std::vector<std::size_t> answering;
   for (std::size_t index = witnesses_.size(); index-- > 0;) {
@@ -280,6 +302,15 @@ std::size_t SumsTaker::choose_whole_source(Time now) const {
       answering.push_back(index);
     }
   }
+  const Places& places = context_->places;
+  std::ranges::stable_sort(answering, {}, [&](std::size_t index) {
+    const NodeId witness = node_id(Role::kWitness, index);
+    const bool is_by_sender = std::ranges::any_of(std::views::iota(std::size_t{0}, kWitnesses), [&](std::size_t one) {
+      return witnesses_[one].on_schedule && answers(witnesses_[one], now) &&
+             places.same_region(witness, node_id(Role::kWitness, one));
+    });
+    return std::pair(!is_by_sender, places.round_trip(context_->self, witness));
+  });
   const auto turn =
       static_cast<std::size_t>((now - stuck_since_.value_or(now)) / (sums::kRollupOverdue + least_timeout(now)));
   return answering.empty() ? witnesses_.size() - 1 : answering[turn % answering.size()];
@@ -303,6 +334,10 @@ Time SumsTaker::poll_witnesses(Time now) {
     witness.poll_due = std::min(witness.poll_due, now + (is_keen ? 2 * sums::kKeenPoll : idle_poll));
     if (now >= witness.poll_due || polls_all) {
       Query query{.ticket = {run_, to_ns(now)}};
+      if (intake_) {
+        query.round_trip_us = static_cast<std::uint32_t>(witness.least() / std::chrono::microseconds(1));
+        query.lost_pages = static_cast<std::uint32_t>(1e6 * intake_->loss());
+      }
       if (index == whole_source) {
         const std::int64_t stuck_us = (now - intake_->wants_whole_since()) / std::chrono::microseconds(1);
         query.stuck_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(stuck_us, 1, UINT32_MAX));
@@ -314,7 +349,7 @@ Time SumsTaker::poll_witnesses(Time now) {
     next = std::min(next, witness.poll_due);
   }
   // The replies wake nobody, and are taken in together.
-  const Time replies_due = polled_witness_at_ + (2 * sums::kKeenPoll);
+  const Time replies_due = polled_witness_at_ + std::max(2 * sums::kKeenPoll, least_timeout(now));
   return std::min(next, replies_due > now ? replies_due : kNever);
 }
 

@@ -14,6 +14,7 @@
 #include "protocol/exact/sums/reads.hpp"
 #include "protocol/exact/sums/rollup_intake.hpp"
 #include "protocol/fabric/link/round_trip.hpp"
+#include "protocol/machine/recent_least.hpp"
 #include "tallycast/observer.hpp"
 
 namespace tallycast {
@@ -36,7 +37,7 @@ class SumsTaker {
   /// Of the rollups that the replica should subscribe to, as of the last poll.
   [[nodiscard]] const OwnTopicSet& wanted_topics() const { return wanted_topics_; }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
-  [[nodiscard]] bool takes_all() const { return totals_ && totals_->takes_all(); }
+  [[nodiscard]] bool takes_all() const { return topics_.empty(); }
   [[nodiscard]] const Segments& segments() const { return segments_; }
   /// These two describe its own totals.
   [[nodiscard]] Freshness freshness(Time now) const {
@@ -63,10 +64,18 @@ class SumsTaker {
     ClockReading clock;
     Time replied = kLongAgo;
     RoundTrip round_trip{Duration{}};
+    RecentLeast quickest;
     Time poll_due = kLongAgo;
-    /// By its last reply: how old its proof was, and whether it was sending the rollups on schedule.
+    /// By its last reply: how old its proof was, beyond its slack, its time on this clock, and whether it was sending
+    /// the rollups on schedule.
     Duration lag{};
+    Time proven = kLongAgo;
     bool on_schedule = false;
+
+    /// Zero until it has replied.
+    [[nodiscard]] Duration least() const { return replied == kLongAgo ? Duration{} : quickest.least(); }
+    /// The estimate takes several round trips to believe a distance.
+    [[nodiscard]] Duration timeout() const { return std::max(round_trip.timeout(), least() + (least() / 8)); }
   };
   /// This replica had sent no update after `made` by `at`.
   struct Milestone {
@@ -90,6 +99,7 @@ class SumsTaker {
   [[nodiscard]] Duration timeout(const Witness& witness) const;
   /// That of the nearest witness that answers, or the link's if none does.
   [[nodiscard]] Duration least_timeout(Time now) const;
+  [[nodiscard]] Reads::Paths paths(Time now) const;
   [[nodiscard]] bool answers(const Witness& witness, Time now) const;
   /// It answers, and no other that does is far ahead of it.
   [[nodiscard]] bool is_in_step(const Witness& witness, Time now) const;

@@ -15,6 +15,10 @@ constexpr double kPagesServedPerSecond = 400'000;
 constexpr double kPagesServedAtOnce = 2048;
 /// Fewer in a lull would make rollups that are short at any pace.
 constexpr std::uint64_t kEntriesOfBusyLull = 10'000;
+/// Spares for these shares add 3% and 9% to a large rollup. More loss may come from a full link, which more spares
+/// would only fill further.
+constexpr double kLeastLoss = 0.005;
+constexpr double kMostLoss = 0.03;
 
 }  // namespace
 
@@ -25,8 +29,23 @@ RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals
       totals_(&totals),
       rota_(context, run, now),
       pool_(&pool),
-      lanes_{Lane{RollupSender(context, uplink_)}, Lane{RollupSender(context, uplink_)}},
+      lanes_{Lane{RollupSender(context, uplink_, far_)}, Lane{RollupSender(context, uplink_, far_)}},
       served_(kPagesServedPerSecond, kPagesServedAtOnce) {}
+
+void RollupMaker::on_query(NodeId from, const Query& query, Time now) {
+  if (query.round_trip_us != 0 && role_of(from) == Role::kReplica) {
+    far_.note(from, query, now);
+  }
+  if (query.stuck_us != 0) {
+    want_whole(std::chrono::microseconds(query.stuck_us), now);
+  }
+}
+
+/// It may be the last, for which no later one makes up, unless the traffic is busy.
+double RollupMaker::loss_to_survive() const {
+  const double far = traffic_ == Traffic::kBusy ? std::clamp(worst_.loss, kLeastLoss, kMostLoss) : kMostLoss;
+  return std::max(worst_.round_trip > Duration{} ? far : 0, traffic_ == Traffic::kEnded ? uplink_.loss() : 0);
+}
 
 void RollupMaker::want_whole(Duration waited, Time now) {
   // It asks until it hears of one, which takes a round trip. By its clock the last one may look a little older.
@@ -42,7 +61,8 @@ bool RollupMaker::is_on_schedule(Time now) const {
   const Lane& lane = lanes_[0];
   const bool is_going = lane.draft || (lane.sender.busy() ? lane.sender.is_heard(now) : lane.sender.sent().multicast);
   const Duration allowed = lane.busy() ? 2 * sums::kLongestSending : sums::kRollupInterval;
-  return rota_.leading() && is_going && sent_cut_at_ - sent_proven_ < sums::kStalled && now - sent_cut_at_ < allowed;
+  return rota_.leading() && is_going && sent_cut_at_ - sent_proven_ < sums::kStalled + slack(now) &&
+         now - sent_cut_at_ < allowed;
 }
 
 void RollupMaker::on_reply(std::size_t witness, const Reply& reply, Time now) {
@@ -73,6 +93,9 @@ void RollupMaker::finish_cut() {
 }
 
 void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now) {
+  if (frame.kind() == Kind::kEcho) {
+    uplink_.on_echo();
+  }
   for (Lane& lane : lanes_) {
     if (frame.kind() == Kind::kEcho) {
       lane.sender.on_echo(frame, now);
@@ -97,13 +120,17 @@ bool RollupMaker::has_outgrown_base() const {
 Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   const Time proven = from_ns(standing.proven_ns);
   // The last of heavy traffic does not wait for its turn, since its rollup takes long enough to make and send.
-  const bool ends_traffic =
-      traffic_ == Traffic::kEnded && sent_cut_at_ < busy_at_ + sums::kLull && totals_->sum() != sent_sum_;
+  // Nor do the updates that were lost on a long path, and come after it.
+  const bool may_have_ended =
+      traffic_ == Traffic::kEnded || (traffic_ == Traffic::kLull && worst_.round_trip > sums::kStalled);
+  const bool ends_traffic = may_have_ended && totals_->sum() != sent_sum_ &&
+                            sent_cut_at_ < busy_at_ + sums::kLull + slack(now) + worst_.round_trip;
   const Time due = rota_.due(sent_cut_at_ + (ends_traffic ? sums::kRollupSending : sums::kRollupInterval));
   const bool has_news = totals_->version() != sent_version_ || proven > sent_proven_;
   const bool sends = now >= due && has_news && !lanes_[0].busy();
   // A cut that is proved after the request lets the replica serve as soon as it has it.
-  const bool sends_whole = whole_wanted_ && (proven >= *whole_wanted_ || now > *whole_wanted_ + sums::kStalled);
+  const bool sends_whole =
+      whole_wanted_ && (proven >= *whole_wanted_ || now > *whole_wanted_ + sums::kStalled + slack(now));
   const bool is_covered = rota_.is_covered(cut_at_, cut_was_sent_, now) && !lanes_[0].busy();
   if (!sends && !sends_whole && (rota_.leading() || !is_covered)) {
     return due > now ? due : kNever;
@@ -116,12 +143,13 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   }
   most_entries_ = std::max(most_entries_, totals_->entries() - std::exchange(entries_at_cut_, totals_->entries()));
   segment_ = 0;
+  worst_ = far_.worst(now);
   cut_at_ = now;
   cut_was_sent_ = sends;
   if (sends) {
     RollupHead head{.standing = standing, .sum = {totals_->sum()}, .keys = segments_->stated_sizes()};
     totals_->vector().describe(totals_->base(), head);
-    lanes_[0].draft.emplace(std::move(head));
+    lanes_[0].draft.emplace(std::move(head), loss_to_survive());
     rota_.on_sending();
     sent_cut_at_ = now;
     sent_proven_ = proven;
@@ -131,7 +159,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   if (sends_whole) {
     RollupHead head{.standing = standing, .sum = {totals_->sum()}, .keys = segments_->stated_sizes()};
     totals_->vector().describe({}, head);
-    lanes_[1].draft.emplace(std::move(head));
+    lanes_[1].draft.emplace(std::move(head), loss_to_survive());
     whole_wanted_.reset();
     whole_cut_at_ = now;
     ++context_->metrics.snapshots_served;
@@ -144,10 +172,10 @@ void RollupMaker::sweep_segment() {
   const auto [totals, growth] = totals_->sweep(segment_++);
   segment_ = is_cutting() ? segment_ : SIZE_MAX;
   if (lanes_[0].draft) {
-    lanes_[0].draft->add(segment.lane, encode_segment(totals, growth, RollupDraft::room(*context_)));
+    lanes_[0].draft->add(segment.lane, encode_segment(totals, growth, lanes_[0].draft->room(*context_)));
   }
   if (lanes_[1].draft) {
-    lanes_[1].draft->add(segment.lane, encode_segment(totals, totals, RollupDraft::room(*context_)));
+    lanes_[1].draft->add(segment.lane, encode_segment(totals, totals, lanes_[1].draft->room(*context_)));
   }
 }
 
@@ -165,8 +193,9 @@ void RollupMaker::sign(Time now) {
 
 void RollupMaker::watch_traffic(const Feed::Situation& situation, Time now) {
   // Entries that trickle in never add up to a busy spell.
-  // But through a far switch, even a short rollup takes long.
-  if (totals_->entries() - entries_ >= (situation.timeout > sums::kStalled ? 1 : kEntriesOfBusyLull)) {
+  // But over a long way, even a short rollup takes long.
+  if (totals_->entries() - entries_ >=
+      (std::max(situation.timeout, worst_.round_trip) > sums::kStalled ? 1 : kEntriesOfBusyLull)) {
     busy_at_ = now - counted_at_ < sums::kLull ? now : busy_at_;
     counted_at_ = now;
     entries_ = totals_->entries();
@@ -181,7 +210,8 @@ void RollupMaker::watch_traffic(const Feed::Situation& situation, Time now) {
 
 Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situation, bool updates_wait, Time now) {
   // It was paused or cut off.
-  if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns)); proven_ - before > sums::kStalled) {
+  if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns));
+      proven_ - before > sums::kStalled + slack(now)) {
     rota_.step_back(now);
     abandon_sending();
   }
@@ -196,7 +226,10 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
   watch_traffic(situation, now);
   const bool hurries =
       traffic_ == Traffic::kEnded && (!uplink_.is_strained() || now - busy_at_ < sums::kLongestSending);
-  const Duration span = hurries ? sums::kRollupSending : sums::kLongestSending;
+  // A replica's totals get as old as two rollups take, and the way there and the age of the proof add to that.
+  const Duration usual =
+      std::max(sums::kRollupInterval, sums::kLongestSending - ((worst_.round_trip + slack(now)) / 2));
+  const Duration span = hurries ? sums::kRollupSending : usual;
   return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, span, now),
                    lanes_[1].sender.poll(situation, uplink_.span_of_whole(lanes_[1].sender.pages(), now), now)});
 }

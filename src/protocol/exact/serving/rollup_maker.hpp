@@ -17,8 +17,10 @@ class RollupMaker {
   RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool, std::uint64_t run,
               Time now);
 
-  /// A replica has needed a whole rollup for this long.
-  void want_whole(Duration waited, Time now);
+  /// For each that is answered.
+  void on_query(NodeId from, const Query& query, Time now);
+  /// For Standing.
+  [[nodiscard]] Duration slack(Time now) const { return rota_.slack(now); }
   /// The totals have been replaced.
   void abandon_cut();
   /// It has yet to sweep part of its last cut.
@@ -35,7 +37,7 @@ class RollupMaker {
       reply.third = {rota_.tell_of_third(index_of(to), now)};
     }
     reply.on_schedule = is_on_schedule(now);
-    reply.rollup = lanes_[0].sender.sent();
+    reply.rollup = lanes_[0].sender.sent_to(to);
     reply.whole = lanes_[1].sender.sent();
   }
 
@@ -56,6 +58,10 @@ class RollupMaker {
     kEnded,
   };
 
+  /// A replica has needed a whole rollup for this long.
+  void want_whole(Duration waited, Time now);
+  /// The share of lost pages that the next rollup should survive.
+  [[nodiscard]] double loss_to_survive() const;
   [[nodiscard]] bool is_on_schedule(Time now) const;
   void watch_traffic(const Feed::Situation& situation, Time now);
   [[nodiscard]] bool has_outgrown_base() const;
@@ -70,6 +76,9 @@ class RollupMaker {
   Rota rota_;
   PagePool* pool_;
   Uplink uplink_;
+  FarReplicas far_;
+  /// As of the last cut.
+  FarReplicas::Way worst_;
   std::array<Lane, 2> lanes_;
   Budget served_;
   /// The next segment of the last cut to sweep. After the last, it is past any that there can be.

@@ -1,17 +1,59 @@
 #include "protocol/exact/serving/rota.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/exact/sums/fragments.hpp"
 #include "protocol/exact/sums/timing.hpp"
 
 namespace tallycast {
+namespace {
+
+/// As declared, from a witness to the others, nearest first.
+std::array<Duration, 2> trips_to_others(const Places& places, std::size_t witness) {
+  const auto to = [&](std::size_t step) {
+    return places.round_trip(node_id(Role::kWitness, witness), node_id(Role::kWitness, (witness + step) % kWitnesses));
+  };
+  return {std::min(to(1), to(2)), std::max(to(1), to(2))};
+}
+
+std::vector<std::int64_t> ranks_of_witnesses(const Places& places) {
+  std::vector<std::pair<Duration, std::size_t>> ages;
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    const RegionId region = places.region_of(node_id(Role::kWitness, witness));
+    const Duration farthest = places.round_trip(region, places.regions_from(region, Role::kSwitch).back());
+    ages.emplace_back(farthest + trips_to_others(places, witness).front(), witness);
+  }
+  std::vector<std::int64_t> ranks;
+  for (const auto& age : ages) {
+    ranks.push_back(std::ranges::count_if(ages, [&age](const auto& other) { return other < age; }));
+  }
+  return ranks;
+}
+
+}  // namespace
 
 Rota::Rota(Context& context, std::uint64_t run, Time now)
     : context_(&context),
       run_(run),
       others_(kWitnesses),
-      earliest_(now + (2 * sums::kKeenPoll) + (index_of(context.self) * sums::kRollupSending)) {}
+      ranks_(ranks_of_witnesses(context.places)),
+      listening_((2 * sums::kKeenPoll) + trips_to_others(context.places, index_of(context.self)).back()),
+      earliest_(now + listening_ + (rank() * sums::kRollupSending)) {}
+
+Duration Rota::slack(Time now) const {
+  std::optional<Duration> nearest;
+  bool is_apart = true;
+  for (std::size_t index = 0; index < others_.size(); ++index) {
+    if (const Other& other = others_[index]; now - other.replied < sums::kIdlePoll) {
+      nearest = std::min(other.round_trip.least(), nearest.value_or(Duration::max()));
+      is_apart = is_apart && !context_->places.same_region(context_->self, node_id(Role::kWitness, index));
+    }
+  }
+  return nearest && (is_apart || *nearest > context_->cluster.tuning.freshness_bound)
+             ? sums::kRoundTripsOfSlack * *nearest
+             : Duration{};
+}
 
 void Rota::on_reply(std::size_t witness, const Reply& reply, bool on_schedule, Time now) {
   const ClockReading clock = ClockReading::of(reply);
@@ -22,6 +64,7 @@ void Rota::on_reply(std::size_t witness, const Reply& reply, bool on_schedule, T
   Other& other = others_[witness];
   other.asked = clock.sent;
   other.replied = now;
+  other.round_trip.observe(now - clock.sent, now);
   other.on_schedule = reply.on_schedule;
   const std::uint64_t carried = reply.rollup.multicast ? reply.rollup.id : other.rollup;
   note(witness, {carried, reply.rollup.proven_ns, reply.on_schedule}, clock, on_schedule, now);
@@ -34,7 +77,7 @@ void Rota::on_reply(std::size_t witness, const Reply& reply, bool on_schedule, T
 void Rota::note(std::size_t witness, const Hearsay& word, const ClockReading& clock, bool on_schedule, Time now) {
   if (word.on_schedule) {
     other_on_schedule_ = now;
-    leading_ = leading_ && on_schedule && index_of(context_->self) < witness;
+    leading_ = leading_ && on_schedule && rank() < ranks_[witness];
   }
   if (Other& other = others_[witness]; word.rollup != 0 && std::exchange(other.rollup, word.rollup) != word.rollup) {
     other.proven = clock.earliest(word.proven_ns);
@@ -54,7 +97,7 @@ Hearsay Rota::tell_of_third(std::size_t witness, Time now) const {
 
 void Rota::step_back(Time now) {
   leading_ = false;
-  earliest_ = std::max(earliest_, now + (2 * sums::kKeenPoll));
+  earliest_ = std::max(earliest_, now + listening_);
 }
 
 Time Rota::poll(Time now) {
@@ -76,7 +119,8 @@ Time Rota::due(Time next_in_turn) const {
   }
   const Time newest = std::ranges::max(others_, {}, &Other::proven).proven;
   const Time overdue = std::max(newest + sums::kRollupOverdue, other_on_schedule_ + sums::kStalled);
-  return std::max({earliest_, next_in_turn, overdue + (index_of(context_->self) * sums::kTakeoverStep)});
+  const Duration step = std::max(sums::kTakeoverStep, sums::kKeenPoll + (listening_ / 2));
+  return std::max({earliest_, next_in_turn, overdue + (rank() * step)});
 }
 
 bool Rota::is_covered(Time cut, bool was_sent, Time now) const {

@@ -5,11 +5,13 @@
 
 #include "protocol/exact/sums/standing.hpp"
 #include "protocol/machine/context.hpp"
+#include "protocol/machine/recent_least.hpp"
 
 namespace tallycast {
 
 /// Nothing is agreed. Each witness asks the others about their last rollups, and sends if none is recent. No total
 /// rests on this: a replica checks every rollup against its own vector, and two senders only cost bandwidth.
+/// The witness whose rollups would reach the farthest region soonest is first in line.
 class Rota {
  public:
   Rota(Context& context, std::uint64_t run, Time now);
@@ -19,6 +21,8 @@ class Rota {
   /// For a reply to that witness.
   [[nodiscard]] Hearsay tell_of_third(std::size_t witness, Time now) const;
   Time poll(Time now);
+  /// For Standing. It is zero where distance keeps no answer from being fresh.
+  [[nodiscard]] Duration slack(Time now) const;
 
   /// When this witness should make the cut for its next rollup. If it leads, that is `next_in_turn`.
   [[nodiscard]] Time due(Time next_in_turn) const;
@@ -40,14 +44,20 @@ class Rota {
     /// When it last answered, and whether it then said that it is sending on schedule.
     Time replied = kLongAgo;
     bool on_schedule = false;
+    RecentLeast round_trip;
   };
 
+  [[nodiscard]] std::int64_t rank() const { return ranks_[index_of(context_->self)]; }
   [[nodiscard]] std::size_t third_beside(std::size_t witness) const;
   void note(std::size_t witness, const Hearsay& word, const ClockReading& clock, bool on_schedule, Time now);
 
   Context* context_;
   std::uint64_t run_;
   std::vector<Other> others_;
+  /// By witness: its place in line.
+  std::vector<std::int64_t> ranks_;
+  /// How long it takes to hear from both others.
+  Duration listening_;
   /// It leaves the others time to answer, and those before it time to start.
   Time earliest_;
   bool leading_ = false;

@@ -144,7 +144,13 @@ void SumsMachine::queue(NodeId from, Query query, Time now) {
 }
 
 Standing SumsMachine::standing(Time at) const {
-  return {run_, to_ns(at), to_ns(situation_.proven), to_ns(situation_.current), situation_.silent, situation_.holding};
+  return {run_,
+          to_ns(at),
+          to_ns(situation_.proven),
+          to_ns(situation_.current),
+          situation_.silent,
+          situation_.holding,
+          rollups_->slack(at).count()};
 }
 
 void SumsMachine::answer(const Waiting& waiting, Time now) {
@@ -187,17 +193,16 @@ Time SumsMachine::answer_queries(Time now) {
   take_turns();
   Time next = kNever;
   std::size_t done = 0;
+  const Duration slack = rollups_->slack(now);
   std::erase_if(waiting_, [&](const Waiting& waiting) {
-    const Time patience = waiting.came + sums::kProofPatience;
+    const Time patience = waiting.came + sums::kProofPatience + slack;
     const bool lacks_proof = waiting.query.wants_proof && situation_.proven <= waiting.came && now < patience &&
                              !totals_.vector().holds(waiting.query.after);
     if (done >= kKeysReadInTurn || lacks_proof) {
       next = std::min(next, done >= kKeysReadInTurn ? now + kAtLeisure : patience);
       return false;
     }
-    if (waiting.query.stuck_us != 0) {
-      rollups_->want_whole(std::chrono::microseconds(waiting.query.stuck_us), now);
-    }
+    rollups_->on_query(waiting.from, waiting.query, now);
     answer(waiting, now);
     done += kQueryCost + waiting.query.keys.size();
     return true;

@@ -28,7 +28,7 @@ void Uplink::review(std::size_t pages, Time now) {
   }
   const double seconds = std::chrono::duration<double>(now - began_).count();
   const double least = std::max(kLeastRate, pages_ / seconds);
-  const double loss = std::max(0.0, sent_ - echoed_) / std::max(sent_, kLeastSample);
+  const double loss = loss_ = std::max(0.0, sent_ - echoed_) / std::max(sent_, kLeastSample);
   const bool is_asked = wants_more_ || served_ / seconds > least;
   least_loss_ = limit_ ? std::min(least_loss_, loss) : kOverflowLoss;
   if (is_asked && loss > std::min(kOverflowLoss, least_loss_ + kHarmlessLoss)) {

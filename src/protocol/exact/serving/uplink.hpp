@@ -19,6 +19,8 @@ class Uplink {
   void on_loss(Time now) { lost_at_ = now; }
   /// A rollup has ended, and its echoes are in. So many of its pages belong to the ordinary stream.
   void review(std::size_t pages, Time now);
+  /// The share of pages that had no echo, by the last review.
+  [[nodiscard]] double loss() const { return loss_; }
   /// Whether one more page may go to one replica.
   bool may_serve(Time now);
   /// Some link has lately been too small, so multicasts should leave evenly, and not in full trains.
@@ -35,6 +37,7 @@ class Uplink {
   double pages_per_s_ = 0;
   Time overflowed_at_ = kLongAgo;
   Time lost_at_ = kLongAgo;
+  double loss_ = 0;
   /// Since the limit began. So much is lost whatever it serves.
   double least_loss_ = 0;
   /// Since the last review.

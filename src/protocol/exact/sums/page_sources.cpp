@@ -8,16 +8,24 @@
 
 namespace tallycast {
 
-PageSources::PageSources(Context& context, const std::optional<NodeId>& leaf) : context_(&context), leaf_(&leaf) {
+PageSources::PageSources(Context& context, const std::optional<NodeId>& hub) : context_(&context), hub_(&hub) {
   const Cluster& cluster = context.cluster;
   const Peers peers(context);
   for (std::size_t index = 0; index < cluster.replicas.size(); ++index) {
-    if (const NodeId node = node_id(Role::kReplica, index); peers.takes_all_sums(node) && node != context.self) {
-      const bool is_neighbour = !cluster.leaves.empty() && home_leaf(cluster, node) == home_leaf(cluster, context.self);
+    if (const NodeId node = node_id(Role::kReplica, index);
+        peers.takes_all_sums(node) && node != context.self && context.places.same_region(node, context.self)) {
+      const bool is_neighbour = cluster.leaves.empty() ? context.places.regions() > 1
+                                                       : home_leaf(cluster, node) == home_leaf(cluster, context.self);
       (is_neighbour ? neighbours_ : peers_).push_back(node);
     }
   }
   peers_.insert(peers_.end(), neighbours_.begin(), neighbours_.end());
+}
+
+Duration PageSources::timeout(Duration of_link) const {
+  using namespace std::chrono_literals;
+  // One of the region may be much farther from the switch than this replica is.
+  return context_->cluster.leaves.empty() ? of_link + 50ms : 10ms;
 }
 
 std::optional<NodeId> PageSources::peer() const {
@@ -35,9 +43,17 @@ Duration PageSources::wait(std::uint64_t rollup, Duration timeout) const {
 }
 
 void PageSources::pass_on(NodeId from, const Frame& page) const {
-  if (const std::optional<NodeId> leaf = *leaf_;
-      leaf && !is_fabric(from) && !std::ranges::binary_search(neighbours_, from)) {
-    context_->network.send(*leaf, page.bytes());
+  const std::optional<NodeId> hub = *hub_;
+  if (!hub || is_fabric(from) || std::ranges::binary_search(neighbours_, from)) {
+    return;
+  }
+  if (role_of(*hub) == Role::kLeaf) {
+    context_->network.send(*hub, page.bytes());
+    return;
+  }
+  // Each neighbour takes its pages from one of these.
+  for (const std::uint16_t index : context_->places.nodes_in(context_->places.region_of(*hub), Role::kSwitch)) {
+    context_->network.send(node_id(Role::kSwitch, index), page.bytes());
   }
 }
 

@@ -15,6 +15,8 @@ constexpr double kRepeatsForQuery = 0.2;
 constexpr double kRepeatsSaved = 16;
 /// A witness's reply speaks for it for this long.
 constexpr Duration kReplyCounts = 3 * sums::kIdlePoll;
+/// A witness that is nearer by less than this is not worth turning to.
+constexpr Duration kAsNear = std::chrono::milliseconds(5);
 
 double with_one_more_query(double repeats, std::size_t waiting) {
   return std::min(repeats + kRepeatsForQuery, kRepeatsSaved + static_cast<double>(waiting));
@@ -63,19 +65,25 @@ Reads::Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t r
       run_(run),
       own_(std::move(own)),
       witnesses_(kWitnesses),
-      home_(index_of(context.self) % witnesses_.size()),
-      preferred_(home_),
+      dealt_(context.places.order_from(context.places.region_of(context.self), Role::kWitness, index_of(context.self))
+                 .front()),
+      preferred_(dealt_),
       repeats_(kRepeatsSaved) {}
 
 bool Reads::is_sound(std::size_t witness, Time now) const { return now - witnesses_[witness].sound_at < kReplyCounts; }
 
-std::size_t Reads::after(std::size_t witness, Time now) const {
-  for (std::size_t step = 1; step < witnesses_.size(); ++step) {
-    if (const std::size_t other = (witness + step) % witnesses_.size(); is_sound(other, now)) {
-      return other;
+std::size_t Reads::nearest(std::size_t first, std::size_t count, Time now) const {
+  std::size_t best = first % kWitnesses;
+  Duration to_beat = Duration::max();
+  for (std::size_t step = 0; step < count; ++step) {
+    const std::size_t witness = (first + step) % kWitnesses;
+    const Duration age = paths_.at(witness).least + (witnesses_[witness].slack / sums::kRoundTripsOfSlack);
+    if (is_sound(witness, now) && age < to_beat) {
+      best = witness;
+      to_beat = age - kAsNear;
     }
   }
-  return (witness + 1) % witnesses_.size();
+  return best;
 }
 
 bool Reads::prefer_one_in_order(Time now) {
@@ -99,7 +107,14 @@ void Reads::ask(std::uint64_t id, Read& read, std::size_t witness, Time now) {
   }
   talk_->send(node_id(Role::kWitness, witness), query);
   read.asked = witness;
-  read.overdue = now + read.timeout + (wants_proof ? 2 * sums::kDiskPoll : Duration{});
+  // A microsecond for each key is ample for the witness's work and for the datagrams.
+  Duration timeout = paths_.at(witness).timeout + std::chrono::microseconds(read.keys.size());
+  read.deadline =
+      std::max(read.deadline, read.began + (kTimeoutsInRead * timeout) + sums::kProofPatience + asked.slack);
+  for (int miss = 0; miss < read.misses; ++miss) {
+    timeout += timeout / 2;
+  }
+  read.overdue = now + timeout + (wants_proof ? (2 * sums::kDiskPoll) + asked.slack : Duration{});
 }
 
 bool Reads::ask_again(std::uint64_t id, Read& read, std::size_t witness, Time now) {
@@ -112,9 +127,11 @@ bool Reads::ask_again(std::uint64_t id, Read& read, std::size_t witness, Time no
   return true;
 }
 
-Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now) {
-  if (witnesses_[home_].sound_at > left_home_ + sums::kIdlePoll) {
-    preferred_ = home_;
+Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, const Paths& paths, Time now) {
+  paths_ = paths;
+  if (const std::size_t home = nearest(dealt_, kWitnesses, now);
+      witnesses_[home].sound_at > left_home_ + sums::kIdlePoll) {
+    preferred_ = home;
   }
   if (!is_sound(preferred_, now) && !is_sound(after(preferred_, now), now) && !prefer_one_in_order(now) &&
       !keys.empty()) {
@@ -128,13 +145,8 @@ Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, 
     }
   }
   repeats_ = with_one_more_query(repeats_, reads_.size());
-  // A microsecond for each key is ample for the witness's work and for the datagrams.
-  timeout += std::chrono::microseconds(keys.size());
-  Read& read = reads_[++started_] = {.variable = variable,
-                                     .keys = {keys.begin(), keys.end()},
-                                     .done = std::move(done),
-                                     .timeout = timeout,
-                                     .deadline = now + (kTimeoutsInRead * timeout) + sums::kProofPatience};
+  Read& read = reads_[++started_] = {
+      .variable = variable, .keys = {keys.begin(), keys.end()}, .done = std::move(done), .began = now, .deadline = now};
   ask(started_, read, preferred_, now);
   return read.overdue;
 }
@@ -160,7 +172,8 @@ void Reads::on_reply(std::size_t witness, const Reply& reply, Time now) {
   const bool is_current = tallycast::is_current(context_->cluster, standing);
   const ClockReading clock = ClockReading::of(reply);
   const Time proven = clock.earliest(standing.proven_ns);
-  witnesses_[witness] = {standing.run, is_current ? now : kLongAgo, now, proven, reply.version};
+  witnesses_[witness] = {standing.run,  is_current ? now : kLongAgo, now, proven,
+                         reply.version, Duration(standing.slack_ns)};
   if (reply.ticket.read == 0) {
     repeats_ = with_one_more_query(repeats_, reads_.size());
   }
@@ -213,8 +226,10 @@ Time Reads::poll(Time now) {
     if (!is_sound(read.asked, now) && !is_sound(after(read.asked, now), now)) {
       read.overdue = read.deadline;
     } else if (now >= read.overdue) {
-      read.timeout += read.timeout / 2;
-      context_->metrics.reads_repeated += ask_again(found->first, read, after(read.asked, now), now) ? 1 : 0;
+      // Where the witnesses are far apart, another's answer must wait long for its proof.
+      const std::size_t other = after(read.asked, now);
+      const bool stays = ++read.misses == 1 && witnesses_[other].slack > Duration{} && is_sound(read.asked, now);
+      context_->metrics.reads_repeated += ask_again(found->first, read, stays ? read.asked : other, now) ? 1 : 0;
     }
     next = std::min({next, read.overdue, read.deadline});
   }

@@ -1,6 +1,7 @@
 // Reading totals from the witnesses.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -81,7 +82,7 @@ class AnswerOrder {
   std::uint64_t shown_version_ = 0;
 };
 
-/// Asks one witness, and the next whenever an answer is overdue or stale.
+/// Asks the nearest witness, and the next whenever an answer is overdue or stale.
 class Reads {
  public:
   /// Gets nothing if the read is refused.
@@ -89,13 +90,20 @@ class Reads {
   /// The replica's own totals of these keys.
   using Own = std::function<Answer(std::uint32_t variable, std::span<const Key> keys)>;
 
+  /// To one witness: how long its answer may take, and the quickest round trip lately.
+  struct Path {
+    Duration timeout{};
+    Duration least{};
+  };
+  using Paths = std::array<Path, kWitnesses>;
+
   /// `run` goes into each ticket.
   Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t run, Own own);
 
   /// Call before the first read. No answer will lack what was saved before `now`.
   void begin(Time now) { order_ = AnswerOrder(now); }
-  /// `timeout` is how long an answer may take. Returns when it is overdue, or kNever if it has called `done`.
-  Time start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now);
+  /// Returns when it is overdue, or kNever if it has called `done`.
+  Time start(std::uint32_t variable, std::span<const Key> keys, Done done, const Paths& paths, Time now);
   /// Gives the replica's own totals, unless they might lack what an earlier answer had.
   std::optional<Answer> without_waiting(std::uint32_t variable, std::span<const Key> keys);
   void shown(const Answer& own) { order_.shown(own); }
@@ -110,7 +118,9 @@ class Reads {
     std::uint32_t variable = 0;
     std::vector<Key> keys;
     Done done;
-    Duration timeout{};
+    Time began;
+    /// How often it has been overdue.
+    int misses = 0;
     std::size_t asked = 0;
     Time overdue;
     Time deadline;
@@ -122,15 +132,19 @@ class Reads {
     std::uint64_t run = 0;
     /// When it last replied with totals that were current there.
     Time sound_at = kLongAgo;
-    /// These three are of its last reply.
+    /// These four are of its last reply.
     Time replied_at = kLongAgo;
     Time proven = kLongAgo;
     std::uint64_t version = 0;
+    Duration slack{};
   };
 
   [[nodiscard]] bool is_sound(std::size_t witness, Time now) const;
-  /// The next after it that is sound, or else just the next.
-  [[nodiscard]] std::size_t after(std::size_t witness, Time now) const;
+  /// Of `count` witnesses from `first` on, the first sound one whose answers are about the youngest, or else `first`.
+  [[nodiscard]] std::size_t nearest(std::size_t first, std::size_t count, Time now) const;
+  [[nodiscard]] std::size_t after(std::size_t witness, Time now) const {
+    return nearest(witness + 1, kWitnesses - 1, now);
+  }
   /// For when none is sound, and so no read is repeated. Turns to a witness that replies, and if it can, to one
   /// whose last reply could have been given. Returns whether it has one of those.
   bool prefer_one_in_order(Time now);
@@ -144,8 +158,9 @@ class Reads {
   std::uint64_t run_;
   Own own_;
   std::vector<Witness> witnesses_;
-  /// Replicas are dealt over the witnesses, and return to their own when it is sound again.
-  std::size_t home_;
+  Paths paths_;
+  /// Replicas are dealt over the nearest witnesses, and return to their own when it is sound again.
+  std::size_t dealt_;
   std::size_t preferred_;
   Time left_home_ = kLongAgo;
   Time probed_at_ = kLongAgo;

@@ -106,7 +106,7 @@ std::span<const Counts> RolledTotals::read(std::size_t segment) {
   return totals_.all().subspan(segments_->all()[segment].offset, segments_->all()[segment].keys);
 }
 
-const Rollup* RolledTotals::find(std::uint64_t id) const {
+Rollup* RolledTotals::find(std::uint64_t id) {
   const auto found = std::ranges::find(adopted_, id, [](const Adopted& adopted) { return adopted.rollup.id(); });
   return found == adopted_.end() ? nullptr : &found->rollup;
 }
@@ -115,7 +115,7 @@ void RolledTotals::fold(std::size_t segment, std::uint64_t end) {
   const Segment& place = segments_->all()[segment];
   const std::span<Counts> totals = totals_.all().subspan(place.offset, place.keys);
   for (std::uint64_t& next = unfolded_[segment]; next < end; ++next) {
-    const Adopted& adopted = adopted_[next - dropped_];
+    Adopted& adopted = adopted_[next - dropped_];
     if (!taken_[segment]) {
       continue;
     }

@@ -38,7 +38,7 @@ class RolledTotals {
   /// For the totals of a vector that covers this one.
   void replace(const Layout& layout, const Recount& totals);
   /// A rollup that was adopted lately.
-  [[nodiscard]] const Rollup* find(std::uint64_t id) const;
+  [[nodiscard]] Rollup* find(std::uint64_t id);
 
   void read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals);
   /// All totals of a segment that is taken.

@@ -20,11 +20,12 @@ constexpr std::size_t kClosedKept = 64;
 constexpr std::uint32_t kFewPages = 64;
 /// So few are not worth a wait for a neighbour to fetch them.
 constexpr std::size_t kMostFetchedAlone = 8;
-constexpr Duration kNeighbourTimeout = std::chrono::milliseconds(10);
 /// After this many pages from the sender, a peer is tried again.
 constexpr std::uint32_t kPagesFromSender = 512;
 /// It fetches pages this much faster than they are lost, at least, and no more slowly than the whole stream comes.
 constexpr double kCatchingUp = 1.4;
+/// From one rollup to the next.
+constexpr double kLossRemembered = 0.75;
 constexpr double kPagesServedPerSecond = 50'000;
 /// How long the sender that it follows may take to bring its next rollup.
 constexpr Duration kNextRollup = sums::kRollupInterval + sums::kStalled;
@@ -77,7 +78,7 @@ RollupIntake::Assembly* RollupIntake::open(NodeId sender, const SentRollup& shap
     return &*found;
   }
   if (std::ranges::find(closed_, shape.id) != closed_.end() || (only_whole && !needs_whole_) || shape.head_pages == 0 ||
-      shape.head_pages > shape.pages || shape.pages > kMostPages) {
+      shape.head_pages > shape.pages || shape.pages > kMostPages || shape.spares > Parity::kMostSpares) {
     return nullptr;
   }
   std::size_t held = 0;
@@ -91,8 +92,8 @@ RollupIntake::Assembly* RollupIntake::open(NodeId sender, const SentRollup& shap
     const auto plain = std::ranges::find(assemblies_, false, &Assembly::only_whole);
     close(plain == assemblies_.end() ? assemblies_.begin() : plain);
   }
-  Assembly& assembly = assemblies_.emplace_back(
-      Assembly{Rollup(totals_->pool(), shape.id, shape.pages, shape.head_pages), sender, only_whole, now, now});
+  Assembly& assembly = assemblies_.emplace_back(Assembly{
+      Rollup(totals_->pool(), shape.id, shape.pages, shape.head_pages, shape.spares), sender, only_whole, now, now});
   assembly.missing.resize(shape.head_pages);
   std::iota(assembly.missing.begin(), assembly.missing.end(), 0U);
   return &assembly;
@@ -116,14 +117,13 @@ void RollupIntake::seal(Assembly& assembly, Time at) {
 
 void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
   context_->with<RollupPage>(frame, [&](const RollupPage& page) {
-    const bool only_whole = frame.topic() >= rollup_topic(true, 0);
-    Assembly* const assembly = open(frame.sender(), {page.rollup, page.pages, page.head_pages}, only_whole, now);
-    if (assembly == nullptr || page.index >= assembly->rollup.pages() || assembly->rollup.has(page.index) ||
-        frame.bytes().size() > kMaxDatagram) {
+    const bool only_whole = is_for_catching_up(frame);
+    Assembly* const assembly =
+        open(frame.sender(), {page.rollup, page.pages, page.head_pages, page.spares}, only_whole, now);
+    if (assembly == nullptr || !assembly->rollup.keep(page.index, frame.bytes())) {
       ++context_->metrics.dropped_duplicate;
       return;
     }
-    assembly->rollup.keep(page.index, frame.bytes());
     if (is_shared(*assembly)) {
       sources_.pass_on(from, frame);
     }
@@ -133,16 +133,20 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
       assembly->worth_fetching =
           !totals_->takes_all() || page.index <= page.head_pages + std::max<std::size_t>(page.pages / 4, kFewPages / 2);
     }
+    // The last spare follows the head, in case that is lost.
+    const bool ends =
+        page.index < page.head_pages || (page.spares > 0 && page.index + 1 == assembly->rollup.parity().with_spares());
     if (is_fabric(from)) {
       multicast_at_ = now;
+      assembly->brought += page.index < page.pages ? 1 : 0;
       assembly->left_to_neighbours = assembly->left_to_neighbours == kNever ? kNever : now;
-      assembly->was_multicast = assembly->was_multicast || page.index < page.head_pages || !totals_->takes_all() ||
-                                2 * assembly->arrived > page.pages;
+      assembly->was_multicast =
+          assembly->was_multicast || ends || !totals_->takes_all() || 2 * assembly->arrived > page.pages;
     }
     if (assembly->pull) {
       assembly->pull->on_page(page.index, now);
     }
-    if (page.index < page.head_pages) {
+    if (ends) {
       seal(*assembly, now);
     }
     assembly->progressed = now;
@@ -151,12 +155,12 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
   });
 }
 
-void RollupIntake::on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now) {
+void RollupIntake::on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Duration detour, Time now) {
   if (Assembly* const assembly = sent.id == 0 ? nullptr : open(sender, sent, only_whole, now)) {
     assembly->was_multicast = assembly->was_multicast || (sent.multicast && assembly->arrived > 0);
     assembly->was_given_up = !sent.multicast;
     // The word may have overtaken the last pages, which the fast thread passes on only when it wakes.
-    seal(*assembly, now + sums::kBurstInterval + timers::kFastDoze);
+    seal(*assembly, now + sums::kBurstInterval + timers::kFastDoze + (sent.multicast ? detour : Duration{}));
   }
 }
 
@@ -210,6 +214,11 @@ void RollupIntake::settle(Time now) {
       if (moves) {
         adopted_at_ = std::max(adopted_at_, time_of_progress(head, assembly->was_multicast, now));
         followed_ = sender;
+      }
+      if (assembly->was_multicast && totals_->takes_all()) {
+        expected_ = (kLossRemembered * expected_) + assembly->rollup.pages();
+        lost_ = (kLossRemembered * lost_) + assembly->rollup.pages() -
+                std::min(assembly->brought, assembly->rollup.pages());
       }
       totals_->adopt(std::move(assembly->rollup), head);
       close(assembly);
@@ -272,23 +281,25 @@ Time RollupIntake::ask(Assembly& assembly, PagePull& pull, Duration timeout, Tim
   return pull.due(timeout, now);
 }
 
-std::optional<Time> RollupIntake::fetch_nearby(Assembly& assembly, Duration timeout, Time now) {
+std::optional<Time> RollupIntake::fetch_nearby(Assembly& assembly, Duration of_link, Time now) {
+  const Duration nearby = sources_.timeout(of_link);
   if (assembly.left_to_neighbours == kNever) {
     const bool begins = !assembly.pull;
     if (begins) {
       begin_pull(assembly, nearby_pace_);
     }
     PagePull& pull = *assembly.pull;
-    const bool has_lost = pull.expire(kNeighbourTimeout, now);
+    const bool has_lost = pull.expire(nearby, now);
     if (!has_lost || std::exchange(assembly.source_has_answered, false)) {
       assembly.source = begins || has_lost ? sources_.neighbour() : assembly.source;
-      return ask(assembly, pull, kNeighbourTimeout, now);
+      return ask(assembly, pull, nearby, now);
     }
     assembly.pull.reset();
     assembly.left_to_neighbours = now;
   }
-  const Time turn = assembly.left_to_neighbours + sources_.wait(assembly.rollup.id(), timeout);
-  if (now >= turn || (assembly.head && assembly.missing.size() <= kMostFetchedAlone)) {
+  const Time turn = assembly.left_to_neighbours + sources_.wait(assembly.rollup.id(), timeout_of(assembly, of_link));
+  const bool are_few = assembly.head && assembly.missing.size() <= kMostFetchedAlone;
+  if (now >= turn || (are_few && context_->places.same_region(context_->self, assembly.sender))) {
     return std::nullopt;
   }
   assembly.pull.reset();
@@ -301,7 +312,7 @@ Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
     return assembly.sealed;
   }
   const Duration timeout = timeout_of(assembly, of_link);
-  if (const std::optional<Time> due = is_shared(assembly) ? fetch_nearby(assembly, timeout, now) : std::nullopt) {
+  if (const std::optional<Time> due = is_shared(assembly) ? fetch_nearby(assembly, of_link, now) : std::nullopt) {
     return *due;
   }
   const bool begins = !assembly.pull;
@@ -316,8 +327,8 @@ Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
   const bool is_unheard = has_lost && (pull.is_silent() || is_cut_off);
   if (begins || (is_peer ? has_lost : assembly.asked_of_source >= kPagesFromSender || is_unheard)) {
     // A peer drops a rollup when the next replaces it, which is too soon for a far replica. One that is only far
-    // from the sender turns to a peer when the sender does not answer.
-    const bool is_near = (is_cut_off ? of_link : timeout) < sums::kLull;
+    // from the sender turns to a peer when the sender does not answer. Peers are all of its own region.
+    const bool is_near = context_->places.regions() > 1 || (is_cut_off ? of_link : timeout) < sums::kLull;
     const bool tries_peer = (begins || !is_peer) && is_near;
     assembly.source = (tries_peer ? sources_.peer() : std::nullopt).value_or(assembly.sender);
     assembly.asked_of_source = 0;
@@ -464,7 +475,7 @@ bool RollupIntake::is_behind(Duration timeout, Time now) const {
 
 void RollupIntake::serve(NodeId to, const PageRequest& request, Time now) {
   const auto open = std::ranges::find(assemblies_, request.rollup, [](const Assembly& one) { return one.rollup.id(); });
-  if (const Rollup* const rollup = open != assemblies_.end() ? &open->rollup : totals_->find(request.rollup)) {
+  if (Rollup* const rollup = open != assemblies_.end() ? &open->rollup : totals_->find(request.rollup)) {
     rollup->for_each(request, [&](std::uint32_t page) {
       if (!served_.spend(1, now)) {
         ++context_->metrics.dropped_rate_limited;

@@ -17,10 +17,10 @@
 
 namespace tallycast {
 
-/// A rollup's head is sent last, so nothing is asked for while pages may still be on their way. What is missing then
-/// is asked of neighbours, of a random peer, and of the sender. A replica that is behind completes each later rollup as
-/// it comes, and keeps it until it applies, because no sender keeps it for as long as a narrow link takes for a whole
-/// one.
+/// A rollup's head is sent last, so nothing is asked for while pages may still be on their way. What the spares
+/// cannot make up for is then asked of neighbours, of a random peer, and of the sender. A replica that is behind
+/// completes each later rollup as it comes, and keeps it until it applies, because no sender keeps it for as long as a
+/// narrow link takes for a whole one.
 class RollupIntake {
  public:
   /// Gets the sender and the head of each rollup that is adopted.
@@ -31,7 +31,8 @@ class RollupIntake {
 
   void on_page(NodeId from, const Frame& frame, Time now);
   /// A witness says that it has finished sending this. `only_whole` if it is for replicas that catch up.
-  void on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now);
+  /// `detour` is how much longer than that word its pages may take through the switch.
+  void on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Duration detour, Time now);
   void serve(NodeId to, const PageRequest& request, Time now);
   /// The totals have been replaced. A rollup that still applies will be named again by its sender.
   void forget_all() { assemblies_.clear(); }
@@ -49,6 +50,8 @@ class RollupIntake {
   [[nodiscard]] bool is_settled() const { return !unsettled_; }
   /// When it last adopted a rollup, or got a page of an ordinary one.
   [[nodiscard]] Time heard_at() const { return std::max(adopted_at_, page_at_); }
+  /// The share of the last few rollups' pages that no switch brought.
+  [[nodiscard]] double loss() const { return lost_ / std::max(expected_, 1.0); }
   /// No rollup that it knows of leads on from its vector.
   [[nodiscard]] bool needs_whole() const { return needs_whole_; }
   /// Since when it has needed a whole one and had none on its way, or kNever.
@@ -69,6 +72,8 @@ class RollupIntake {
     /// It was here for the first page, or no page has come at all: waiting for another multicast would not help.
     bool worth_fetching = true;
     std::uint32_t arrived = 0;
+    /// Of those, the pages that a switch brought.
+    std::uint32_t brought = 0;
     /// All of it went through a switch, as far as can be told.
     bool was_multicast = false;
     /// Its sender says that no switch has carried it.
@@ -108,12 +113,12 @@ class RollupIntake {
   void begin_pull(Assembly& assembly, PullPace& pace);
   /// Asks its source for what the pull allows.
   Time ask(Assembly& assembly, PagePull& pull, Duration timeout, Time now);
-  /// The leaf may have lost its pages. Of one that no switch has carried, every replica fetches a part and serves it.
+  /// The hub may have lost its pages. Of one that no switch has carried, every replica fetches a part and serves it.
   [[nodiscard]] bool is_shared(const Assembly& assembly) const {
     return sources_.has_neighbours() && !assembly.was_given_up;
   }
   /// Gives nothing once the neighbours have been no help.
-  std::optional<Time> fetch_nearby(Assembly& assembly, Duration timeout, Time now);
+  std::optional<Time> fetch_nearby(Assembly& assembly, Duration of_link, Time now);
   Time fetch(Assembly& assembly, Duration of_link, Time now);
   /// The whole rollup that is on its way, or null.
   [[nodiscard]] Assembly* whole();
@@ -143,6 +148,8 @@ class RollupIntake {
   NodeId followed_{};
   bool needs_whole_ = true;
   Time wants_whole_since_ = kNever;
+  double expected_ = 0;
+  double lost_ = 0;
   PullPace pace_;
   PullPace nearby_pace_;
   Budget served_;

@@ -30,7 +30,7 @@ void Segments::lay_out() {
   all_.clear();
   first_.clear();
   keys_ = 0;
-  const std::size_t spread = std::max(segments_in(first_sizes_), kRollupLanes);
+  const std::size_t spread = std::max<std::size_t>(segments_in(first_sizes_), kLaneOfSpares);
   std::size_t old = 0;
   for (std::uint32_t variable = 0; variable < sizes_.size(); ++variable) {
     first_.push_back(all_.size());
@@ -38,7 +38,7 @@ void Segments::lay_out() {
     for (std::uint32_t first = 0; first < keys; first += Segment::kMostKeys) {
       old += variable < first_sizes_.size() && first < first_sizes_[variable] ? 1 : 0;
       all_.push_back({variable, first, std::min(Segment::kMostKeys, keys - first), keys_ + first,
-                      static_cast<std::uint32_t>((old - 1) * kRollupLanes / spread)});
+                      static_cast<std::uint32_t>((old - 1) * kLaneOfSpares / spread)});
     }
     keys_ += keys;
   }

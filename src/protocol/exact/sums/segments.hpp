@@ -11,6 +11,9 @@
 
 namespace tallycast {
 
+/// The lanes before this one carry keys. Spares are of use only to a replica that takes them all.
+inline constexpr std::uint32_t kLaneOfSpares = kRollupLanes - 1;
+
 /// A run of one variable's keys whose totals fit in a core's own cache.
 struct Segment {
   static constexpr std::uint32_t kMostKeys = 32'768;

@@ -31,9 +31,10 @@ struct ClockReading {
   }
 };
 
-/// Whether an answer would have been fresh at the witness, as far as its age goes.
+/// Whether an answer would have been fresh at the witness, as far as its age goes, but for its distance from the
+/// others.
 inline bool is_current(const Cluster& cluster, const Standing& standing) {
-  return Duration(standing.at_ns - standing.current_ns) <= cluster.tuning.freshness_bound;
+  return Duration(standing.at_ns - standing.current_ns - standing.slack_ns) <= cluster.tuning.freshness_bound;
 }
 
 inline Buffer to_bits(const std::vector<std::uint16_t>& publishers) {

@@ -17,6 +17,8 @@ inline constexpr Duration kBurstInterval = std::chrono::microseconds(6500);
 constexpr Time next_beat(Time after) { return after + kBurstInterval - (after.time_since_epoch() % kBurstInterval); }
 /// A rollup goes faster if it would otherwise take longer than this.
 inline constexpr Duration kLongestSending = std::chrono::milliseconds(900);
+/// From this round trip on, asking for a lost page costs more than the spares do.
+inline constexpr Duration kFar = std::chrono::milliseconds(8);
 /// It takes at most this once traffic has stopped, since totals must then converge.
 inline constexpr Duration kRollupSending = std::chrono::milliseconds(200);
 /// Traffic may have stopped when it has brought few entries for this long.
@@ -50,7 +52,10 @@ inline constexpr Duration kComparison = std::chrono::milliseconds(60);
 inline constexpr Duration kDiskPoll = std::chrono::microseconds(2500);
 /// A fresh answer has all that was stamped this much longer ago than the freshness bound.
 inline constexpr Duration kSavingAllowed = std::chrono::milliseconds(80);
-/// How long a query waits for a proof, beyond the round trip to the witnesses.
+/// A witness's slack, in round trips to the next. A proof takes one, and a lost update two more to be missed and
+/// fetched.
+inline constexpr int kRoundTripsOfSlack = 3;
+/// How long a query waits for a proof, beyond the slack of its witness.
 inline constexpr Duration kProofPatience = std::chrono::milliseconds(20);
 
 }  // namespace tallycast::sums
