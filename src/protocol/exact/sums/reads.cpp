@@ -127,6 +127,22 @@ bool Reads::ask_again(std::uint64_t id, Read& read, std::size_t witness, Time no
   return true;
 }
 
+/// Where the witnesses are far apart, another's answer comes late and must wait long for its proof. So a read first
+/// stays with its witness, for as long as the way to the other takes, and later reads then follow it there.
+void Reads::repeat(std::uint64_t id, Read& read, Time now) {
+  const std::size_t other = after(read.asked, now);
+  const bool is_dear = witnesses_[other].slack > Duration{} && read.asked == preferred_;
+  const bool stays = ++read.misses == 1 && is_dear && is_sound(read.asked, now);
+  if (is_dear && !stays) {
+    preferred_ = other;
+    left_home_ = now;
+  }
+  if (ask_again(id, read, stays ? read.asked : other, now)) {
+    ++context_->metrics.reads_repeated;
+    read.overdue = std::max(read.overdue, stays ? now + (paths_.at(other).least / 2) : now);
+  }
+}
+
 Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, const Paths& paths, Time now) {
   paths_ = paths;
   if (const std::size_t home = nearest(dealt_, kWitnesses, now);
@@ -226,10 +242,7 @@ Time Reads::poll(Time now) {
     if (!is_sound(read.asked, now) && !is_sound(after(read.asked, now), now)) {
       read.overdue = read.deadline;
     } else if (now >= read.overdue) {
-      // Where the witnesses are far apart, another's answer must wait long for its proof.
-      const std::size_t other = after(read.asked, now);
-      const bool stays = ++read.misses == 1 && witnesses_[other].slack > Duration{} && is_sound(read.asked, now);
-      context_->metrics.reads_repeated += ask_again(found->first, read, stays ? read.asked : other, now) ? 1 : 0;
+      repeat(found->first, read, now);
     }
     next = std::min({next, read.overdue, read.deadline});
   }

@@ -152,6 +152,8 @@ class Reads {
   /// The same, unless too many reads have been repeated lately. The read then waits for the answers that it has asked
   /// for.
   bool ask_again(std::uint64_t id, Read& read, std::size_t witness, Time now);
+  /// For one that is overdue.
+  void repeat(std::uint64_t id, Read& read, Time now);
 
   Context* context_;
   Conversation<Query, Reply>* talk_;

@@ -65,6 +65,7 @@ void Rollup::rebuild(std::uint32_t group) {
     Reader{bytes}(rebuilt.data);
     rebuilt.data = rebuilt.data.first(std::min(rebuilt.data.size(), kMaxDatagram - kEmptyPage));
     Buffer frame(spare.begin(), spare.begin() + kHeaderBytes);
+    Frame::set_stamp(frame.data(), {});
     Writer{frame}(rebuilt);
     frame.resize(frame.size() + kSignatureBytes);
     Frame::set_shape(frame.data(), Kind::kRollup, frame.size(), kPlainVersion);
