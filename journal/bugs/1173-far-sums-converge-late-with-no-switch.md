@@ -1,6 +1,6 @@
 # 1173. With every switch down, a distant replica that takes sums needs over 1 s to converge
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -26,10 +26,13 @@ It now asks three times as fast, up to 2,000 pages a second, unless a round trip
 
 At 250 ms no pull can keep the bound. Word of the rollup, the request and the pages take 750 ms, and one lost page takes 500 more. The witness would have to send the pages unasked, with spare ones, which was not built.
 
+It [now does](../far-rollups.md), for replicas over 150 ms away, while that takes at most 32,768 datagrams for a rollup. A larger fleet with no switch at all still fetches, at the pace of its links.
+
 ## Test
 
-`FarConvergence.TakesUnderASecondWithEverySwitchDown` in `tests/sim/far_sums_test.cpp`. One of its eight seeds took over a second without the fix. `KnownIssues.SumsConvergeWithinASecondAtTheGreatestDistanceWithEverySwitchDown`, at 250 ms, is expected to fail.
-It still fails now that [the witnesses send the rollups](../one-history.md).
+`FarConvergence.TakesUnderASecondWithEverySwitchDown` in `tests/sim/far_sums_test.cpp`. One of its eight seeds took over a second without the fix. A test at 250 ms was expected to fail.
+
+`GreatestDistance.SumsConvergeWithinASecondWithEverySwitchDown` is that test, and passed in 64 draws of 64.
 
 ## Cost
 

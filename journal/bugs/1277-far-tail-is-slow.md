@@ -1,6 +1,6 @@
 # 1277. With two witnesses dead, a distant replica that takes sums needs over a second to converge
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -21,11 +21,15 @@ The finder's script takes 1.4 to 1.5 s, and still fails. There a replica that ta
 A lost request still cost two timeouts and the wait for the next vector. It is now repeated after one. Of the seeds 101 to 160, three took over a second before that, and one did after it (1.1 s).
 On 0.7.0, the seeds 101 to 180 take 0.5 to 0.88 s. The times lie in steps of about one round trip, so other draws may still take over a second.
 
+At 250 ms one lost page still cost 500 ms. Rollups now have [spares](../far-rollups.md).
+
 ## Test
 
 [One history](../one-history.md) has since replaced the tail: both kinds of replica add only what is saved. That did not end the bug.
 `FarSums.BothKindsOfReplicaAgreeWithinASecondWhileTwoWitnessesAreDown` passes at 70 ms.
-`KnownIssues.SumsConvergeWithinASecondAtTheGreatestDistanceWithTwoWitnessesDown`, at 250 ms, is expected to fail.
+A test at 250 ms was expected to fail.
+
+`GreatestDistance.SumsConvergeWithinASecondWithTwoWitnessesDown` is that test, and passed in 64 draws of 64.
 
 ## Cost
 

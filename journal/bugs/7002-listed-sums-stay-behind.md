@@ -1,6 +1,6 @@
 # 7002. With the witnesses down, a replica that takes sums of a topic stays behind one that takes its updates
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -21,13 +21,9 @@ The record of [bug 6006](6006-listed-topics-do-not-converge.md) states this limi
 
 ## Fix
 
-One was considered in the code, and not built: to ask only for the keys of the replica's topics. The peer would then serve its snapshot, but the replica's vector would move on while the other keys of the same segments stayed old.
-A rollup carries only the low bits of each total, and is right only for a holder whose totals match its vector. So later rollups would leave those keys wrong, and `PeerTotals` offers whole segments to other replicas. That would turn a late total into a wrong one.
-
-A sound fix makes a replica that takes sums hold and offer only its topics' keys. That changes `RolledTotals`, its reads and its snapshots together, which was too much for the end of the round.
-
-Meanwhile, give replicas that list the same topics the same value of `takes`, or keep one that takes all topics. The replica also catches up when the witnesses return.
+A replica that lists its topics now asks its peers for just their keys, and offers no others. The other keys of its segments can then be wrong, but nothing reads or offers them.
+It also no longer tells the witnesses that it holds all totals when its topics happen to touch every segment.
 
 ## Test
 
-`tests/open/cases/core/listed_sums_stay_behind.py`.
+`SpreadingRules.WithNoWitnessATakerOfOneTopicsSumsTakesTheTotalsOfATakerOfItsUpdates`, which failed without the fix.
