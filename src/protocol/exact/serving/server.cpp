@@ -79,7 +79,8 @@ Feed::Situation Server::situation(const Proof& proof, Time now) const {
   const Stamp latest = link_->latest(link_->current());
   const Time stamped =
       std::min(proof.oldest_lacking(now), link_->earliest(latest.epoch, latest.time_us).value_or(kLongAgo));
-  const Time just_stale = proof.proven() - context_->cluster.tuning.freshness_bound;
+  // A proof that is older than that already, as it is far from the other witnesses, keeps its true age.
+  const Time just_stale = std::min(proof.proven(), now - context_->cluster.tuning.freshness_bound - 1ms);
   situation.current = std::clamp(stamped + sums::kSavingAllowed, just_stale, proof.proven());
   for (std::size_t index = 0; index < context_->cluster.switches.size(); ++index) {
     if (link_->usable(index, now)) {
