@@ -42,4 +42,4 @@ None of these was built.
 - An `apply` with no witnesses silences each owner from when the news of it comes until the revision itself does.
 - A standby or an old owner that starts, wakes or regains the witnesses flags 2 s later.
 - If the cluster has ever moved a router, a replica that starts with no witnesses flags half a second after its first Welcome.
-- News takes up to four greetings, or about half a second. If two halves of the fast lane each have a switch and one of the two replicas, and join again, a rate can be doubled for that long.
+- News takes up to four greetings, or about half a second. Two halves of the fast lane that join again therefore [wait for it](bugs/10301-rate-doubles-when-halves-rejoin.md).

@@ -1,4 +1,5 @@
 // The ways that signals, sums and rises take on a map, and the time that they are dated by.
+#include "protocol/nodes/ticker.hpp"
 #include "sim/watched.hpp"
 
 namespace tallycast::sim {
@@ -396,6 +397,142 @@ TEST_P(RegionalWaysRules, ARecordingRaisesNothingOnAMap) {
   std::ranges::for_each(recording, [&sim](const Packet& packet) { sim.world.fabric.send(packet); });
   sim.run_for(1s);
   EXPECT_EQ(sim.hosts.replica(kR0).flags().alerts(), 0U);
+}
+
+std::optional<Rumour> exchange(Simulation& sim, NodeId replica, const Rumour& own) {
+  Thread& thread = sim.hosts.replica(replica).thread(Thread::Lane::kFast);
+  return dynamic_cast<Ticker&>(thread.machine()).lane().exchange(own, thread.local_now());
+}
+
+/// Gives every replica routers, as far as the rumour goes.
+void declare_routers(Simulation& sim, std::uint64_t revision = 1) {
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    exchange(sim, replica, {.revision = revision});
+  }
+}
+
+/// When rejoin_rivals() heals its cut.
+constexpr Duration kRejoined = 5500ms;
+
+/// While the cut lasts, the `rival` takes a router from the `owner`, which goes on signalling it until it hears of
+/// that. The router has 0.7 of the limit, so the checker refuses any flag.
+void rejoin_rivals(Simulation& sim, const Match& cut, NodeId owner, NodeId rival, const Rumour& news) {
+  const auto signal_from_now = [&sim](NodeId replica) {
+    const Duration now = sim.world.now().time_since_epoch();
+    sim.world.attacks.push_back({.begin = now,
+                                 .end = now + 1h,
+                                 .key = Key{kFloodKeys - 1},
+                                 .bytes_per_s = bench::gbps_to_bytes_per_s(sim.world.plan.threshold_gbps) * 0.7,
+                                 .strength = 0.7,
+                                 .pool = std::make_shared<const std::vector<std::uint16_t>>(1, index_of(replica))});
+  };
+  declare_routers(sim);
+  sim.run_for(1s);
+  const std::size_t of_owner = sim.world.attacks.size();
+  signal_from_now(owner);
+  const Fabric::RuleId rule = sim.world.fabric.drop(cut);
+  Rumour told{.revision = 1};
+  for (int poll = 0; poll < 80; ++poll, sim.run_for(100ms)) {
+    told.merge({news.revision, told.stand_ins + news.stand_ins, told.forcings + (poll < 20 ? news.forcings : 0)});
+    exchange(sim, rival, told);
+    if (poll == 20) {
+      signal_from_now(rival);
+    } else if (poll == 45) {
+      sim.world.fabric.lift(rule);
+    }
+    Duration& end = sim.world.attacks[of_owner].end;
+    if (exchange(sim, owner, {}).value_or(Rumour{.revision = 1}) != Rumour{.revision = 1}) {
+      end = std::min(end, sim.world.now().time_since_epoch());
+    }
+  }
+  EXPECT_LT(Time(sim.world.attacks[of_owner].end), sim.world.now() - 2s) << "the rumour has not come";
+}
+
+constexpr std::array kNews{Rumour{.revision = 2}, Rumour{.stand_ins = 1}, Rumour{.forcings = 1}};
+
+TEST_P(RegionalWaysRules, ARoutersTwoOwnersAreNotAddedUpWhenACutOfRegionsHeals) {
+  for (const Rumour& news : kNews) {
+    // One that loses only what goes to the owner's region lets its traffic out throughout.
+    for (const bool is_one_way : {false, true}) {
+      ThreeRegions sim;
+      const Match cut = sim.crossing() & [&sim, is_one_way](const Packet& one) {
+        return sim.region_of(one.to) == kHome || (!is_one_way && sim.region_of(one.from) == kHome);
+      };
+      rejoin_rivals(sim, cut, kOutpost, sim.nodes(kFar, Role::kReplica).back(), news);
+      sim.require_flags(sim.attack(kHome), kFar, sim.prompt(kHome, kFar));
+      sim.require_flags(sim.attack(kFar), kHome, sim.prompt(kFar, kHome));
+    }
+  }
+}
+
+TEST_P(RegionalWaysRules, ARoutersTwoOwnersAreNotAddedUpWhenTwoHalvesOfARegionRejoin) {
+  for (const Rumour& news : kNews) {
+    Plan plan = with_sums(small_plan(2), 2);
+    plan.seed = GetParam();
+    Watched sim(std::move(plan));
+    sim.service.trust_all(kNever);
+    const std::set half{kR0, kS0, kA0};
+    rejoin_rivals(sim, (from(half) & ~to(half)) | (~from(half) & to(half)), kR0, kR1, news);
+    sim.service.trust_all(sim.world.now());
+    sim.expect_flags();
+  }
+}
+
+TEST_P(RegionalWaysRules, NorAreTheyByAMeterThatStartsAsTheyRejoin) {
+  for (const Rumour& news : kNews) {
+    for (const Duration after : {-150ms, 0ms, 150ms}) {
+      Plan plan = with_sums(small_plan(2), 2);
+      plan.seed = GetParam();
+      Watched sim(std::move(plan));
+      sim.service.trust_all(kNever);
+      sim.hosts.kill(kA0);
+      sim.world.scheduler.after(kRejoined + after, [&sim] { sim.hosts.start(kA0); });
+      const std::set half{kR0, kS0, kA0};
+      rejoin_rivals(sim, (from(half) & ~to(half)) | (~from(half) & to(half)), kR0, kR1, news);
+    }
+  }
+}
+
+TEST_P(RegionalWaysRules, AMeterThatRestartsJustAfterAChangeCostsItsRegionNoFlood) {
+  ThreeRegions sim;
+  declare_routers(sim);
+  sim.run_for(1s);
+  declare_routers(sim, 2);
+  sim.run_for(200ms);
+  sim.hosts.kill(kA0);
+  sim.hosts.start(kA0);
+  for (int flood = 0; flood < 12; ++flood, sim.run_for(200ms)) {
+    sim.require_flags(sim.attack(kHome), kHome, 300ms);
+  }
+}
+
+TEST_P(RegionalWaysRules, WaitingForTheRumourCostsNoFlagUnlessThereWasNewsDuringACut) {
+  ThreeRegions sim;
+  declare_routers(sim);
+  sim.run_for(1s);
+  const Fabric::RuleId cut = sim.world.fabric.drop(sim.crossing());
+  sim.run_for(3s);
+  sim.world.fabric.lift(cut);
+  sim.run_for(timers::kFastSilence);
+  sim.require_flags(sim.attack(kFar), kHome, sim.prompt(kFar, kHome));
+
+  // A deaf replica, one that restarts, and a whole region that turns to another, each just after a change.
+  sim.world.fabric.drop(to({kR1}));
+  sim.run_for(1s);
+  std::uint64_t revision = 1;
+  for (const NodeId lost : {kR0, kR0, kA0}) {
+    exchange(sim, sim.nodes(kFar, Role::kReplica).back(), {.revision = ++revision});
+    sim.run_for(600ms);
+    sim.hosts.kill(lost);
+    if (lost == kR0) {
+      sim.run_for(2s);
+      sim.hosts.start(lost);
+      sim.run_for(20ms);
+    }
+    sim.require_flags(
+        sim.attack(lost == kR0 ? sim.nodes(kHome, Role::kReplica) : std::vector{kR0, kOutpost}, 1.15, 30ms), kNear,
+        250ms);
+  }
 }
 
 /// Four switches in one region.

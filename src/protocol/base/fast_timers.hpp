@@ -27,8 +27,9 @@ inline constexpr Duration kMeterSilence = 5 * kMeterBeat;
 inline constexpr Duration kOverdue = 30ms;
 /// A way that takes over gets the signals of this time before the old ones were found dead.
 inline constexpr Duration kSentAgain = 300ms;
-/// A replica goes on using another region until its own has worked for this long, and has heard from all the others.
-inline constexpr Duration kRecovered = 1s;
+/// A replica goes on using another region until its own has worked for this long. A meter that has restarted may
+/// wait nearly as long for the rumour; see Grapevine.
+inline constexpr Duration kRecovered = 2500ms;
 /// A subscription outlasts any likely run of lost Hellos.
 inline constexpr Duration kFastLapse = 3s;
 /// A node that learns of a new switch or keeper greets again this soon, so that the common time spreads within a beat.

@@ -12,3 +12,9 @@ mutant(any_host_is_right AHostsClockThatBothSwitchesContradictIsNotBelieved P8 f
 mutant(lateness_is_loss AReplicaThatWasLateInfersNoLoss P10 fast/lane/link.cpp "promised < now - timers::kFastDoze" "false")
 mutant(quick_restart_unnoticed ACoreThatRestartsBeforeItIsMissedLosesNoFlood P8 fast/lane/link.cpp
        "source->lapsed = now;" "")
+mutant(rivals_meet_at_once ARoutersTwoOwnersAreNotAddedUpWhenTwoHalvesOfARegionRejoin P8 fast/lane/grapevine.cpp
+       "return is_admitted;" "return true;")
+mutant(news_is_acted_on_at_once ARoutersTwoOwnersAreNotAddedUpWhenACutOfRegionsHeals P8 fast/lane/grapevine.cpp
+       "now - changed >= kActedOn" "true")
+mutant(returns_at_once NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndReturns P8 fast/lane/ways.cpp
+       "> timers::kRecovered" "> Duration{}")

@@ -44,6 +44,8 @@ class Thread final : public Network {
   [[nodiscard]] bool awake() const { return running() && !paused_; }
   /// Only while running.
   [[nodiscard]] const Machine& machine() const { return *machine_; }
+  [[nodiscard]] Machine& machine() { return *machine_; }
+  [[nodiscard]] Time local_now() const { return clock_->local(world_->now()); }
 
   void deliver(const Packet& packet);
   void wake(Time when);
@@ -87,7 +89,6 @@ class Thread final : public Network {
   [[nodiscard]] static const Speed& speed(const Capacity& capacity, Lane lane) {
     return lane == Lane::kFast ? capacity.fast : capacity.node;
   }
-  [[nodiscard]] Time local_now() const { return clock_->local(world_->now()); }
 
   World* world_;
   NodeId node_;

@@ -211,6 +211,7 @@ void Signaller::end_tick(const Ways& ways, Time now) {
   auto busy = static_cast<std::size_t>(
       std::ranges::count_if(variables_, [this](const Variable& one) { return is_busy(one, ticks_ + 1); }));
   frame_count_ = 0;
+  mark_ = ways.mark;
   // Meters learn the size of a step to a new keeper from the first signal after it, which must still state the step.
   const bool has_stepped =
       date.clock.keeper != signal_.clock.keeper && std::chrono::microseconds(date.clock.error_us) > kMostClockError;
@@ -478,7 +479,7 @@ void Signaller::append() {
   }
   signal_.region = region_;
   Buffer& frame = frames_.at(frame_count_++);
-  Context::begin(frame, {});
+  Context::begin(frame, mark_);
   Writer{frame}(signal_);
   context_->finish(frame, Signal::kKind);
   context_->encrypt(frame);

@@ -152,6 +152,7 @@ class Signaller {
 
   /// Scratch space, kept for the sake of its memory.
   Signal signal_;
+  Topic mark_{};
   Choice choice_;
   Selector selector_;
   Sieve sieve_;

@@ -15,7 +15,7 @@ Halves::Halves(const Context& context) {
       context.places.nodes_in(core.region, Role::kReplica).size() < kFewestReplicas) {
     return;
   }
-  std::copy_n(core.meters.begin(), meters_.size(), meters_.begin());
+  meters_ = {core.meters[0], core.meters[1], core.meters[2]};
   const auto [of_even, of_odd, of_both] = meters_;
   const std::ptrdiff_t last = std::ssize(core.switches) - 1;
   const std::ptrdiff_t place = std::ranges::find(core.switches, context.self) - core.switches.begin();

@@ -20,7 +20,7 @@ void FastLane::add_meter(RateMeter& meter) {
   const auto send_sums = [this](Bytes body) {
     Buffer& frame = sums_made_ < sums_.size() ? sums_[sums_made_] : sums_.emplace_back();
     ++sums_made_;
-    Context::begin(frame, {});
+    Context::begin(frame, mark_);
     Writer(frame).append(body);
     context_->finish(frame, Kind::kSums);
     context_->encrypt(frame);
@@ -85,7 +85,8 @@ SignalArrival FastLane::arrival_of(const Frame& frame, const CommonTime& common,
 
 void FastLane::on_sums(const Frame& frame, Time now) {
   const SignalArrival arrival = arrival_of(frame, link_.common(now), now);
-  if (frame.sender() == context_->self || arrival.publisher >= sums_heard_.size()) {
+  if (frame.sender() == context_->self || arrival.publisher >= sums_heard_.size() ||
+      !link_.grapevine().admits(frame, now)) {
     return;
   }
   sums_heard_[arrival.publisher] = now;
@@ -107,7 +108,7 @@ void FastLane::on_signal(const Frame& frame, Time now) {
   common.error += std::chrono::microseconds(signal_.clock.error_us);
   const SignalArrival arrival = arrival_of(frame, common, now);
   // A signal of another era could be of any age.
-  if (!signal_.clock.end.local(arrival.common)) {
+  if (!signal_.clock.end.local(arrival.common) || !link_.grapevine().admits(frame, now)) {
     return;
   }
   for (SignalSink* const meter : meters_) {
@@ -155,6 +156,7 @@ Time FastLane::poll(Time now) {
   link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (shares_sums() ? kSumsFeed : kNoFeed) |
              (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
   Time next = link_.poll(now);
+  mark_ = may_share_sums_ ? link_.grapevine().mark(now) : Topic{};
   if (open_.load(std::memory_order_relaxed)) {
     for (SignalSink* const meter : meters_) {
       next = std::min(next, meter->poll(now));

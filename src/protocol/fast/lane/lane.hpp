@@ -31,7 +31,7 @@ class FastLane final : public Machine {
   /// For the replica's Signaller.
   [[nodiscard]] Ways ways(Time now) const { return link_.ways(now); }
   [[nodiscard]] CommonTime common(Time now) const { return link_.common(now); }
-  std::optional<Rumour> exchange(const Rumour& own, Time now) { return link_.exchange(own, now); }
+  std::optional<Rumour> exchange(const Rumour& own, Time now) { return link_.grapevine().exchange(own, now); }
   void on_any_frame(NodeId from, Time now) { link_.on_any_frame(from, now); }
   bool greet_early(Time now) { return link_.greet_early(now); }
 
@@ -65,6 +65,7 @@ class FastLane final : public Machine {
   /// The first so many are the frames of this turn, which leave as one train to each switch.
   std::vector<Buffer> sums_;
   std::size_t sums_made_ = 0;
+  Topic mark_{};
   /// Kept for the sake of its memory.
   Signal signal_;
 };

@@ -64,12 +64,11 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     const bool was_known = answered && source->clock.epoch() == welcome.epoch;
     note_loss(*source, welcome, was_known, now);
     source->heard = now;
-    rumour_.merge(welcome.rumour);
     if (welcome.epoch == Epoch{}) {
       note_relayed(welcome.unheard, now);
       return;
     }
-    rumoured_at_ = now;
+    grapevine_.hear(welcome.rumour, now);
     source->missing = welcome.unheard;
     if (welcome.unheard == kNoMeter ||
         (source->clock.epoch() != Epoch{} && source->clock.epoch() != welcome.epoch && answered)) {
@@ -140,7 +139,7 @@ bool FastLink::greet_early(Time now) {
 
 FastHello FastLink::hello_to(const FastSource& source, std::uint16_t feeds, Time now) const {
   FastHello hello{run_, now, feeds, context_->route_bytes()};
-  hello.rumour = rumour_;
+  hello.rumour = grapevine_.rumour();
   const bool is_meter = role_of(context_->self) == Role::kAggregator;
   // A meter that is behind has the answers in its socket, and to lose its replicas would only burden the next.
   const Duration silence = is_meter && !context_->backlogged ? meter_silence(*context_) : timers::kFastSilence;

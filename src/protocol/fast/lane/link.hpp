@@ -3,11 +3,11 @@
 
 #include <deque>
 #include <functional>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "protocol/base/fast_timers.hpp"
+#include "protocol/fast/lane/grapevine.hpp"
 #include "protocol/fast/lane/node_time.hpp"
 #include "protocol/fast/lane/ways.hpp"
 #include "protocol/fast/signal/signal.hpp"
@@ -48,7 +48,7 @@ class FastLink {
   Time poll(Time now);
 
   /// See SwitchWays.
-  [[nodiscard]] Ways ways(Time now) const { return ways_.ways(time_.for_signals(now), now); }
+  [[nodiscard]] Ways ways(Time now) const { return ways_.ways(time_.for_signals(now), grapevine_.mark(now), now); }
   void send_to_all_meters(std::span<const Buffer> frames, Time now) const { ways_.send_to_all_meters(frames, now); }
   [[nodiscard]] std::vector<NodeId> alternate_switches(std::size_t side, Time now) const {
     return ways_.alternate_switches(side, now);
@@ -57,11 +57,7 @@ class FastLink {
   bool take_recall() { return std::exchange(is_recalled_, false); }
   [[nodiscard]] CommonTime common(Time now) const { return time_.common(now); }
   [[nodiscard]] bool hears_a_switch(Time now) const { return ways_.hears_a_switch(now); }
-  /// Adds to what its Hellos tell, and gives the whole if a switch answers.
-  std::optional<Rumour> exchange(const Rumour& own, Time now) {
-    rumour_.merge(own);
-    return now - rumoured_at_ <= timers::kFastSilence ? std::optional(rumour_) : std::nullopt;
-  }
+  [[nodiscard]] Grapevine& grapevine() { return grapevine_; }
   /// As in FastWelcome.
   [[nodiscard]] std::uint16_t unheard(Time now) const;
   /// As of the last Hellos, both of its switches answer and nothing is lost.
@@ -90,9 +86,7 @@ class FastLink {
   Context* context_;
   std::uint64_t run_;
   std::uint16_t feeds_ = kNoFeed;
-  Rumour rumour_;
-  /// When a switch last told it. A source is taken to answer before it has, and across a pause.
-  Time rumoured_at_ = kLongAgo;
+  Grapevine grapevine_{*context_};
   SwitchWays ways_;
   std::span<FastSource> switches_ = ways_.switches();
   NodeTime time_{*context_, switches_};

@@ -29,7 +29,9 @@ class RecentTags {
 /// Meters that report the same rises give their frames one name, in place of a topic. Zero is no name.
 class RecentRises {
  public:
-  [[nodiscard]] static bool is_named(const Frame& frame) { return frame.topic() != Topic{}; }
+  [[nodiscard]] static bool is_named(const Frame& frame) {
+    return frame.topic() != Topic{} && frame.kind() != Kind::kSignal && frame.kind() != Kind::kSums;
+  }
   [[nodiscard]] bool has(const Frame& frame, Time now) const {
     const Entry& entry = entries_[raw(frame.topic()) % kKept];
     return is_named(frame) && entry.name == frame.topic() && now < entry.until;

@@ -109,8 +109,8 @@ Time SwitchWays::review(Time now) {
   return std::exchange(must_greet_, false) ? now : overdue;
 }
 
-Ways SwitchWays::ways(const CommonTime& common, Time now) const {
-  return {ways_.switches, ways_.count, common, recent_.get(), now};
+Ways SwitchWays::ways(const CommonTime& common, Topic mark, Time now) const {
+  return {ways_.switches, ways_.count, common, recent_.get(), now, mark};
 }
 
 Time SwitchWays::choose_cores(Time now) {

@@ -22,6 +22,8 @@ struct Ways {
   /// If set, it keeps what is sent, as of this time.
   RecentSignals* recent = nullptr;
   Time now;
+  /// See Grapevine.
+  Topic mark{};
 
   /// Sends all the frames through each switch.
   void send(Network& network, std::span<const Buffer> frames) const;
@@ -62,7 +64,7 @@ class SwitchWays {
 
   /// At a replica, as of the last review: two switches of its own core that answer, or failing that any, and two of
   /// each core that stands in. Those that reach the most meters come first.
-  [[nodiscard]] Ways ways(const CommonTime& common, Time now) const;
+  [[nodiscard]] Ways ways(const CommonTime& common, Topic mark, Time now) const;
   /// At an aggregator: sends the frames through two switches of each core that has another meter.
   void send_to_all_meters(std::span<const Buffer> frames, Time now) const;
   /// Every other switch of its core, of those that answer, or failing that of all. So each replica's pair has one for
