@@ -27,7 +27,7 @@ std::vector<NodeId> two_leaves(const Cluster& cluster, NodeId self) {
     std::ranges::rotate(leaves, std::ranges::find(leaves, home));
     std::ranges::stable_partition(leaves,
                                   [&](NodeId leaf) { return host_of(cluster, leaf) == host_of(cluster, home); });
-    leaves.resize(std::min(leaves.size(), kWays));
+    leaves.erase(leaves.begin() + std::min<std::ptrdiff_t>(std::ssize(leaves), kWays), leaves.end());
   }
   return leaves;
 }
