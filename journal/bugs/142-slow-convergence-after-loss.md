@@ -25,6 +25,9 @@ An abandoned cut is now no base. The time to converge was not measured with that
 A near replica now fetches only the rollup that leads furthest, forgets older ones whose head never came, and has the spare requests of [bug 2113](2113-far-replica-stays-behind.md).
 At 30% loss, six seeds then took 1.0 to 1.7 s, but one of them 3.6 s with a whole rollup. Before, they took 1.1 to 5.1 s.
 
+On 0.10.0 it is worse than those figures: ten seeds at 30% took from 2.7 s to over 6 s, and [spares](../far-rollups.md) left that at 2.3 s to over 6 s. In a trace, replicas were seconds behind before the traffic ended, and fetched about 100 pages a second.
+The likely cause is the limit of [bug 4025](4025-fleet-on-small-links-does-not-recover.md), which begins when half of the echoes are lost, as 30% each way makes them. That was not tested.
+
 ## Test
 
 `tests/sim/lossy_rollups_test.cpp`. Its case at 30% loss is expected to fail. `AbandonedRollups` there covers the abandoned cut.

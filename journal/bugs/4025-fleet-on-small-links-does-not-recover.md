@@ -26,6 +26,8 @@ With 40 replicas behind eight leaves, all own totals were then current within 4 
 
 It is not shown for the first report's 1,000 replicas on separate machines. Without leaves, an earlier form of the fix left 17 of 40 replicas behind after 10 s, against all 40 before, because each one's least rate overfills its own link.
 
+A region's replicas now [take turns to fetch](../far-rollups.md) as those behind a leaf do, so on a map the witness serves each lost page about once for a region. One region with no leaves is as it was.
+
 ## Test
 
 `SmallLinks.AFleetRecoversOnLinksOfOneAndAHalfTimesItsLoad` in `tests/sim/small_links_test.cpp`. The case without leaves has no test, since a trial of one ran for over 100 s.
