@@ -150,40 +150,47 @@ TEST_P(MapSums, OwnTotalsGoOnWhenACoreIsLost) {
   sim.converge_within(kRecoveryBound);
 }
 
-TEST(MapReads, GoToTheNearestWitnessOnceAndProveWhatLightAllows) {
-  for (const double loss : {0.0, 0.001}) {
-    SumsOnAMap sim(1, loss, 600);
-    std::size_t farther = 0;
-    sim.world.fabric.drop(of_kind({Kind::kQuery}) & [&](const Packet& packet) {
-      const auto part = parse<Fragment<Kind::kQuery>>(packet.frame().body());
-      const auto query = part && part->count == 1 ? parse<Query>(part->data) : std::nullopt;
-      const bool is_read = query && query->ticket.read != 0;
-      farther += is_read && sim.places.round_trip(packet.from, packet.to) > sim.to_nearest_witness(packet.from) ? 1 : 0;
-      return false;
+/// Every replica reads 40 times, and each read must be asked only of a nearest witness, and be answered by it. Returns
+/// by how much the oldest answer's age exceeds its two round trips.
+Duration read_everywhere(SumsOnAMap& sim) {
+  std::size_t farther = 0;
+  const Fabric::RuleId watch = sim.world.fabric.drop(of_kind({Kind::kQuery}) & [&](const Packet& packet) {
+    const auto part = parse<Fragment<Kind::kQuery>>(packet.frame().body());
+    const auto query = part && part->count == 1 ? parse<Query>(part->data) : std::nullopt;
+    const bool is_read = query && query->ticket.read != 0;
+    farther += is_read && sim.places.round_trip(packet.from, packet.to) > sim.to_nearest_witness(packet.from) ? 1 : 0;
+    return false;
+  });
+  Duration beyond_light{};
+  std::size_t answers = 0;
+  const auto read = [&](NodeId replica) {
+    // Both of Singapore's nearest witnesses are 173 ms away, and California is nearer to the next.
+    const Duration proof = sim.places.region_of(replica) == kNetherlands ? 86ms : 74ms;
+    sim.hosts.replica(replica).client()->read(0, {kKey}, [&, proof, asked = sim.world.now()](const Answer& answer) {
+      answers += answer.source != 0 ? 1 : 0;
+      beyond_light = std::max(beyond_light, answer.obtained - answer.current - (sim.world.now() - asked) - proof);
     });
-    const std::uint64_t repeated = sim.hosts.sum(&Metrics::reads_repeated);
-    std::vector<Duration> beyond_light;
-    for (int round = 0; round < 40; ++round, sim.run_for(25ms)) {
-      for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
-        sim.hosts.replica(replica).client()->read(
-            0, {kKey}, [&, replica, asked = sim.world.now()](const Answer& answer) {
-              // Both of Singapore's nearest witnesses are 173 ms away, and California is nearer to the next.
-              const Duration proof = sim.places.region_of(replica) == kNetherlands ? 86ms : 74ms;
-              if (answer.source != 0) {
-                beyond_light.push_back(answer.obtained - answer.current - (sim.world.now() - asked) - proof);
-              }
-            });
-      }
-    }
-    sim.run_for(1s);
-    std::ranges::sort(beyond_light);
-    ASSERT_EQ(beyond_light.size(), 40 * sim.hosts.nodes(Role::kReplica).size());
-    EXPECT_EQ(farther, 0);
-    if (loss == 0) {
-      EXPECT_LE(beyond_light.back(), 40ms);
-      EXPECT_EQ(sim.hosts.sum(&Metrics::reads_repeated), repeated);
-    }
+  };
+  for (int round = 0; round < 40; ++round, sim.run_for(25ms)) {
+    std::ranges::for_each(sim.hosts.nodes(Role::kReplica), read);
   }
+  sim.run_for(1s);
+  sim.world.fabric.lift(watch);
+  EXPECT_EQ(answers, 40 * sim.hosts.nodes(Role::kReplica).size());
+  EXPECT_EQ(farther, 0);
+  return beyond_light;
+}
+
+TEST(MapReads, GoToTheNearestWitnessOnceAndProveWhatLightAllows) {
+  SumsOnAMap sim(1, 0, 600);
+  const std::uint64_t repeated = sim.hosts.sum(&Metrics::reads_repeated);
+  EXPECT_LE(read_everywhere(sim), 40ms);
+  EXPECT_EQ(sim.hosts.sum(&Metrics::reads_repeated), repeated);
+}
+
+TEST(MapReads, StayWithTheNearestWitnessThroughLoss) {
+  SumsOnAMap sim(1, 0.001, 600);
+  read_everywhere(sim);
 }
 
 TEST(MapReads, TurnToTheNextWitnessWhenTheNearestDies) {

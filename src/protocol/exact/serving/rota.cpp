@@ -25,6 +25,7 @@ std::vector<std::int64_t> ranks_of_witnesses(const Places& places) {
     ages.emplace_back(farthest + trips_to_others(places, witness).front(), witness);
   }
   std::vector<std::int64_t> ranks;
+  ranks.reserve(ages.size());
   for (const auto& age : ages) {
     ranks.push_back(std::ranges::count_if(ages, [&age](const auto& other) { return other < age; }));
   }

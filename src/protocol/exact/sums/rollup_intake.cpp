@@ -127,32 +127,36 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
     if (is_shared(*assembly)) {
       sources_.pass_on(from, frame);
     }
-    assembly->source_has_answered = assembly->source_has_answered || from == assembly->source;
-    if (assembly->arrived++ == 0 && only_whole && assembly->sealed == kNever) {
-      // A replica that joins late does better to wait for the next multicast than to fetch most of this one alone.
-      assembly->worth_fetching =
-          !totals_->takes_all() || page.index <= page.head_pages + std::max<std::size_t>(page.pages / 4, kFewPages / 2);
-    }
-    // The last spare follows the head, in case that is lost.
-    const bool ends =
-        page.index < page.head_pages || (page.spares > 0 && page.index + 1 == assembly->rollup.parity().with_spares());
-    if (is_fabric(from)) {
-      multicast_at_ = now;
-      assembly->brought += page.index < page.pages ? 1 : 0;
-      assembly->left_to_neighbours = assembly->left_to_neighbours == kNever ? kNever : now;
-      assembly->was_multicast =
-          assembly->was_multicast || ends || !totals_->takes_all() || 2 * assembly->arrived > page.pages;
-    }
-    if (assembly->pull) {
-      assembly->pull->on_page(page.index, now);
-    }
-    if (ends) {
-      seal(*assembly, now);
-    }
-    assembly->progressed = now;
-    page_at_ = only_whole ? page_at_ : now;
-    unsettled_ = unsettled_ || assembly->sealed != kNever;
+    note_arrival(*assembly, from, page, now);
   });
+}
+
+void RollupIntake::note_arrival(Assembly& assembly, NodeId from, const RollupPage& page, Time now) {
+  assembly.source_has_answered = assembly.source_has_answered || from == assembly.source;
+  if (assembly.arrived++ == 0 && assembly.only_whole && assembly.sealed == kNever) {
+    // A replica that joins late does better to wait for the next multicast than to fetch most of this one alone.
+    assembly.worth_fetching =
+        !totals_->takes_all() || page.index <= page.head_pages + std::max<std::size_t>(page.pages / 4, kFewPages / 2);
+  }
+  // The last spare follows the head, in case that is lost.
+  const bool ends =
+      page.index < page.head_pages || (page.spares > 0 && page.index + 1 == assembly.rollup.parity().with_spares());
+  if (is_fabric(from)) {
+    multicast_at_ = now;
+    assembly.brought += page.index < page.pages ? 1 : 0;
+    assembly.left_to_neighbours = assembly.left_to_neighbours == kNever ? kNever : now;
+    assembly.was_multicast =
+        assembly.was_multicast || ends || !totals_->takes_all() || 2 * assembly.arrived > page.pages;
+  }
+  if (assembly.pull) {
+    assembly.pull->on_page(page.index, now);
+  }
+  if (ends) {
+    seal(assembly, now);
+  }
+  assembly.progressed = now;
+  page_at_ = assembly.only_whole ? page_at_ : now;
+  unsettled_ = unsettled_ || assembly.sealed != kNever;
 }
 
 void RollupIntake::on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Duration detour, Time now) {
@@ -197,6 +201,13 @@ bool RollupIntake::read_head(Assembly& assembly) {
   return page == assembly.rollup.pages();
 }
 
+void RollupIntake::note_loss(const Assembly& adopted) {
+  if (const std::uint32_t pages = adopted.rollup.pages(); adopted.was_multicast && totals_->takes_all()) {
+    expected_ = (kLossRemembered * expected_) + pages;
+    lost_ = (kLossRemembered * lost_) + pages - std::min(adopted.brought, pages);
+  }
+}
+
 void RollupIntake::settle(Time now) {
   for (auto next = assemblies_.begin(); next != assemblies_.end();) {
     const auto assembly = next++;
@@ -215,11 +226,7 @@ void RollupIntake::settle(Time now) {
         adopted_at_ = std::max(adopted_at_, time_of_progress(head, assembly->was_multicast, now));
         followed_ = sender;
       }
-      if (assembly->was_multicast && totals_->takes_all()) {
-        expected_ = (kLossRemembered * expected_) + assembly->rollup.pages();
-        lost_ = (kLossRemembered * lost_) + assembly->rollup.pages() -
-                std::min(assembly->brought, assembly->rollup.pages());
-      }
+      note_loss(*assembly);
       totals_->adopt(std::move(assembly->rollup), head);
       close(assembly);
       ++(head.whole ? context_->metrics.snapshots_installed : context_->metrics.rollups_adopted);

@@ -104,6 +104,8 @@ class RollupIntake {
 
   /// Null for a rollup that it is done with.
   Assembly* open(NodeId sender, const SentRollup& shape, bool only_whole, Time now);
+  void note_arrival(Assembly& assembly, NodeId from, const RollupPage& page, Time now);
+  void note_loss(const Assembly& adopted);
   /// False if the rollup is of no use.
   bool read_head(Assembly& assembly);
   void settle(Time now);
