@@ -38,6 +38,9 @@ All are from the simulator, in which making a rollup takes no time. The first ta
 With the regions' switches, `tests/sim/map_sums_test.cpp` has 11 replicas and 60,000 keys on the map of `world`. Totals converged in 315 to 402 ms, with no request between regions.
 A region caught up 0.6 to 1.9 s after a cut, and fetched less than one whole rollup's pages for its six replicas. Of 100 to 116 pages that a region lost together, 90 to 100 crossed again.
 
+One run of `world` on real processes had 12 replicas and 200,000 keys, on four busy cores that it filled, in a build at `-O1`. Totals were exact and converged in 401 ms, but saving lagged by seconds, so its ages say nothing.
+The whole load has not been measured. The pace that should keep own totals under 2 s there rests on arithmetic.
+
 These changes were measured by themselves, or nearly.
 
 | change | before | after |
