@@ -80,7 +80,7 @@ class AddWords {
     return tag == kWide ? kNoTag : first_tag_ + tag;
   }
   /// After sum(): those that went into its nth entry.
-  [[nodiscard]] std::span<const Word> of_sum(std::size_t nth) const;
+  [[nodiscard]] std::span<const Word> of_sum(std::size_t nth);
 
   static Key key_of(Word word) { return Key{static_cast<std::uint32_t>(word >> kKeyAt)}; }
   static std::uint32_t tag_of(Word word) { return static_cast<std::uint32_t>(word >> kTagAt) & kWide; }
@@ -111,6 +111,9 @@ class AddWords {
   std::uint32_t first_tag_ = 0;
   std::size_t size_ = 0;
   std::size_t sum_count_ = 0;
+  /// The entry after the last that of_sum() was asked for, and its first word.
+  std::size_t next_sum_ = 0;
+  std::size_t next_word_ = 0;
   /// Every bit that any word has.
   Word any_ = 0;
 };

@@ -299,6 +299,10 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   std::ranges::for_each(signal_.heads, [&taken](const TickHead& head) { taken += size_of(head); });
 
   const std::size_t record_bytes = DatedCounts::kBytes + (targets_ != nullptr ? targets_->longest_label : 0);
+  // The records of a carpet are gone through once for all ordered frames. So many of them are then in none of those.
+  const std::size_t most_ordered = ordered_frames_ * (room_for_slices(context_->cluster.tuning) / record_bytes);
+  const std::size_t later = rest.size() > 2 * most_ordered ? rest.size() - most_ordered - 1 : 0;
+  selector_.put_largest_first(rest, later > 0 ? most_ordered : rest.size());
   std::size_t sure_to_go = 0;
   float next = 0;
   for (bool goes_on = true; goes_on; ++signal_.rank, ++signal_.tick.frame) {
@@ -308,15 +312,16 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
     const std::size_t count = std::max((room - std::min(room, slices * Slice::kFixedBytes)) / record_bytes,
                                        room / (Slice::kFixedBytes + record_bytes));
     if (signal_.rank == ordered_frames_) {
-      const auto heavy = std::ranges::count_if(rest, [this](const Record& one) { return one.weight > heavy_; });
-      sure_to_go = std::min(static_cast<std::size_t>(heavy), (most_frames - ordered_frames_) * count);
-      selector_.put_largest_first(rest, sure_to_go);
+      const auto is_heavy = [this](const Record& one) { return one.weight > heavy_; };
+      const std::size_t heavy = rest.size() - std::ranges::partition(rest, is_heavy).size();
+      sure_to_go = std::min(heavy, (most_frames - ordered_frames_) * count);
+      selector_.put_largest_first(rest.first(heavy), sure_to_go);
     }
     // Records that all leave need no order, and until the last of them the cut stays as it was.
     const bool is_ordered = sure_to_go <= count;
     sure_to_go -= std::min(sure_to_go, count);
     if (is_ordered) {
-      selector_.put_largest_first(rest, std::min(count, rest.size()));
+      selector_.put_largest_first(rest.first(rest.size() - (signal_.rank < ordered_frames_ ? later : 0)), count);
     }
     lay_out(rest, std::min(count, rest.size()), names, laid_out_, signal_.slices);
     next = is_ordered ? variable.counts.most_lacking(std::max(unwanted, rest.empty() ? 0 : rest.front().weight)) : next;
@@ -367,7 +372,11 @@ Choice::Terms Signaller::terms(std::size_t most_frames) const {
 inline void Signaller::add_record(float weight, TickCounts::Bins slice, Key key, Amount amount, std::uint32_t first,
                                   std::uint32_t first_two) {
   if (amount.packets <= DatedCounts::kMostPackets) [[likely]] {
-    records_.push_back({weight, slice, DatedCounts(key, amount.bytes, amount.packets, first, first_two).word()});
+    // Made on the stack field by field, it could not be copied without a stall.
+    Record& record = records_.emplace_back();
+    record.weight = weight;
+    record.slice = slice;
+    record.word = DatedCounts(key, amount.bytes, amount.packets, first, first_two).word();
     return;
   }
   const float share = (kMostRecordsOfSplits - static_cast<float>(records_.size())) / 16;
