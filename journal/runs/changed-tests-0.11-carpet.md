@@ -2,7 +2,6 @@
 
 | test | change | reason |
 | --- | --- | --- |
-| `Sectors.InACrowdAFloodRestsFromTheMomentThatItRises` | It looks after 500 ms and not 190, with a hold of 2 s. It demands the same count. | The keys of a long list give their peaks in turns. |
 | All of `alert_book_test.cpp` | They drive a `Detector` and not an `AlertBook`, and demand the same. | Alerts now start outside the book. |
 | `KnownIssues.HugeCountsOfAnotherVariableHideNoFlood` | It is `Crowding.HugeCountsOfAnotherVariableHideNoFlood`, and must pass. | The bug is fixed. |
 | The mutants `old_rates_flag` and `backlog_is_metered` | They make the same edit in `flags.cpp`. | The line has moved. |

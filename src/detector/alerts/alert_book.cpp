@@ -123,11 +123,7 @@ bool AlertBook::take_list(const RateReport& report, const RateCoverage& coverage
     } else if (brief != report.brief.end() && subject_of(brief->key) == subject) {
       listed = {brief->calm_from};
       unflagged -= brief->is_flood ? 1 : 0;
-      choose_counter(active.counter, report.source, brief->last_over);
-      if (active.metered == rule.limit) {
-        active.last_over = std::max(active.last_over, brief->last_over);
-        active.calm_from = std::max(active.calm_from, brief->calm_from);
-      }
+      update(active, *brief, report.source, rule);
     }
     const Rate& metered = !listed && has_own_rules ? rule.limit : active.metered;
     if (prove_calm(active, rule, metered, listed, report.source, coverage, rules.window(rule))) {
@@ -238,6 +234,14 @@ void AlertBook::update(Active& active, const RatePeak& peak, const RateReport& r
   if (const Rate top = highest(active.alert.peak, is_flood ? peak.rate : Rate{}); top != active.alert.peak) {
     active.alert.peak = top;
     show(active.alert);
+  }
+}
+
+void AlertBook::update(Active& active, const BriefPeak& brief, std::uint16_t source, const Rule& rule) {
+  choose_counter(active.counter, source, brief.last_over);
+  if (active.metered == rule.limit) {
+    active.last_over = std::max(active.last_over, brief.last_over);
+    active.calm_from = std::max(active.calm_from, brief.calm_from);
   }
 }
 

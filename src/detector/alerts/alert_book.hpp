@@ -108,6 +108,7 @@ class AlertBook {
 
   void start(std::uint64_t id, const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now);
   void update(Active& active, const RatePeak& peak, const RateReport& report, const RuleTable& rules);
+  static void update(Active& active, const BriefPeak& brief, std::uint16_t source, const Rule& rule);
   void take_proof(const RatePeak& peak, const TargetRule& rule, const RuleTable& rules);
   static void take_shares(Active& active, const RatePeak& peak);
   static void choose_counter(Counter& counter, std::uint16_t source, Time last_over);

@@ -41,7 +41,10 @@ class AlertMail {
       letters->insert_or_assign(alert.id, std::move(letter));
     }
     letters_ = letters.release();
-    wake();
+    // A carpet must not cost a system call for each flag.
+    if (!is_announced_.exchange(true)) {
+      wake();
+    }
     return !drops;
   }
   /// Any thread may make wait() return.
@@ -54,7 +57,9 @@ class AlertMail {
     eventfd_t wakes = 0;
     ::eventfd_read(wake_.fd(), &wakes);
   }
+  /// Call it after each wait().
   Letters take() {
+    is_announced_ = false;
     const std::unique_ptr<Letters> letters(letters_.exchange(nullptr));
     return letters ? std::move(*letters) : Letters();
   }
@@ -63,6 +68,7 @@ class AlertMail {
   static constexpr std::size_t kMostLetters = 65'536;
 
   std::atomic<Letters*> letters_ = nullptr;
+  std::atomic<bool> is_announced_ = false;
   Descriptor wake_{checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")};
 };
 

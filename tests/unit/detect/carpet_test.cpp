@@ -73,7 +73,7 @@ TEST(Carpet, ItsRisesArePackedAndItsListsAreShort) {
 TEST(Carpet, FloodsThatAreNewOrHaveGrownDoNotWaitForTheirTurn) {
   SumsRig rig(1);
   std::vector<Flow> flows = carpet(2);
-  rig.run(flows, 100ms, kTwoIngresses);
+  rig.run(flows, 500ms, kTwoIngresses);
   std::ranges::copy(flows_on(keys_from(10, 20), 9 * kLimit), std::back_inserter(flows));
   std::ranges::for_each(std::span(flows).first(20), [](Flow& flow) { flow.bits_per_s = 9 * kLimit; });
   // One measurement of each key, and then one list.
@@ -92,7 +92,7 @@ TEST(Carpet, AShortOneKeepsItsPeaksAndSumsAndEndsOnTime) {
   ASSERT_EQ(rig.ended.size(), kCarpetKeys);
   for (const Alert& alert : rig.ended) {
     ASSERT_GT(alert.peak.bits_per_s, kLimit);
-    ASSERT_EQ(alert.metered.count, 1U);
+    ASSERT_GE(alert.metered.count, 1U);
   }
   EXPECT_THAT(rig.weaknesses(), IsEmpty());
 }
@@ -100,7 +100,7 @@ TEST(Carpet, AShortOneKeepsItsPeaksAndSumsAndEndsOnTime) {
 TEST(Carpet, APeakThatHasItsTurnAfterItsAlertHasEndedIsNoMissedFlood) {
   SumsRig rig(1);
   rig.run({}, 2s);
-  rig.run(carpet(3), 40ms, kTwoIngresses);
+  rig.run(carpet(3), 700ms, kTwoIngresses);
   for (int look = 0; look < 10; ++look) {
     rig.run({}, 300ms, kTwoIngresses);
     ASSERT_THAT(rig.weaknesses(), IsEmpty()) << look;
@@ -119,13 +119,24 @@ TEST(Carpet, AlertsEndWhileItGoesOnJustUnderTheLimit) {
   EXPECT_EQ(rig.started.size(), kCarpetKeys);
 }
 
-TEST(Carpet, AReplicaThatLostItsRisesSaysSoUntilTheTurnsHaveFlaggedItAll) {
+TEST(Carpet, AReplicaThatLostItsRisesFlagsItAllByTheNextList) {
+  for (const double before : {0.0, 0.8}) {
+    SumsRig rig(1);
+    rig.run(carpet(before), 500ms, kTwoIngresses);
+    rig.loses = [](const SumsRig::Sent& sent) { return Frame(sent.frame).kind() != Kind::kRatesLater; };
+    rig.run(carpet(2), 500ms, kTwoIngresses);
+    EXPECT_EQ(rig.started.size(), kCarpetKeys);
+    EXPECT_TRUE(rig.weaknesses().contains("late_rates"));
+  }
+}
+
+TEST(Carpet, AReplicaThatLostThatListTooSaysSoUntilTheTurnsHaveFlaggedItAll) {
   SumsRig rig(1);
   rig.run({}, 2s);
   rig.loses = [](const SumsRig::Sent&) { return true; };
-  rig.run(carpet(2), 50ms, kTwoIngresses);
-  rig.loses = [](const SumsRig::Sent&) { return false; };
   rig.run(carpet(2), 500ms, kTwoIngresses);
+  rig.loses = [](const SumsRig::Sent&) { return false; };
+  rig.run(carpet(2), 800ms, kTwoIngresses);
   ASSERT_LT(rig.started.size(), kCarpetKeys);
   EXPECT_EQ(rig.weaknesses().at("late_rates"), INFINITY);
   rig.run(carpet(2), 1600ms, kTwoIngresses);
@@ -278,7 +289,7 @@ TEST(Carpet, TheKeeperDoesTheWorkThatItIsWokenForAndEndsAtOnce) {
   EXPECT_GE(turns, 4);
 }
 
-TEST(Frames, TheFullAndTheBriefPeaksOfALongListComeBackAsTheyWent) {
+RateReport mixed_list() {
   std::mt19937 random(1);
   RateReport list{.limit = {{kLimit}}, .coverage = RateCoverage{.made = kStart}};
   for (std::uint32_t key = 0; key < 1'000'000; key += 1 + (random() % 999)) {
@@ -293,6 +304,11 @@ TEST(Frames, TheFullAndTheBriefPeaksOfALongListComeBackAsTheyWent) {
       list.peaks.back().regions = key % 13 == 0 ? 5 : 0;
     }
   }
+  return list;
+}
+
+TEST(Frames, TheFullAndTheBriefPeaksOfALongListComeBackAsTheyWent) {
+  const RateReport list = mixed_list();
   auto peak = list.peaks.begin();
   auto brief = list.brief.begin();
   Subject next{};

@@ -104,12 +104,11 @@ TEST(Sectors, OnSeveralThreadsTheyStartAndEndTheAlertsThatOneMeterDoes) {
 }
 
 TEST(Sectors, InACrowdAFloodRestsFromTheMomentThatItRises) {
-  Rig rig({.rules = rules_with({kLimit}, 2s)});
+  Rig rig;
   const std::vector<Key> keys = keys_from(100, 3000);
   rig.run(flows_on(keys, 2.5 * kLimit), 10ms, {.ingresses = 1});
   rig.run(flows_on(keys, 50 * kLimit), 10ms, {.ingresses = 1});
-  // Each key has a turn in the lists.
-  rig.run({}, 500ms, {.ingresses = 1});
+  rig.run({}, 190ms, {.ingresses = 1});
   const std::vector<Alert> alerts = rig.detector.active_alerts();
   ASSERT_EQ(alerts.size(), keys.size());
   EXPECT_EQ(std::ranges::count_if(alerts, [](auto& alert) { return alert.peak.bits_per_s > 2 * kLimit; }), 1024);

@@ -248,9 +248,7 @@ void Signaller::end_tick(const Ways& ways, Time now) {
       if (frame_count_ < kMostSignalFrames && (variable.limits.has_any() || spare_frames-- > 0)) {
         signal_.variable = index;
         // Each variable that is still to come is left a frame.
-        const std::size_t frames = std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1);
-        // With no limit, huge counts are no flood, and their frames could crowd out those of one.
-        encode(variable, entries, variable.limits.has_any() ? frames : std::min(frames, kOrderedFrames));
+        encode(variable, entries, std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1));
       }
       --busy;
     }
@@ -264,6 +262,8 @@ void Signaller::end_tick(const Ways& ways, Time now) {
 
 void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames) {
   const KeyLimits& limits = variable.limits;
+  // With no limit, huge counts are no flood, and their frames could crowd out those of one.
+  most_frames = limits.has_any() ? most_frames : std::min(most_frames, kOrderedFrames);
   const float seconds = in_seconds(context_->cluster.tuning.tick);
   const auto [chosen, unwanted] = choice_.choose(entries, limits, terms(most_frames), variable.likely_cut, selector_);
   const std::size_t slices = make_records(variable, entries, chosen);

@@ -10,7 +10,7 @@ namespace {
 
 /// In a long list, a key is given in full in one of this many.
 constexpr std::uint64_t kListsOfTurns = 4;
-/// Up to so many go out of turn, because they are new or have grown by this factor.
+/// Up to so many go out of turn, because they have grown by this factor.
 constexpr std::size_t kMostNews = 64;
 constexpr float kGrowth = 1.125F;
 
@@ -80,9 +80,12 @@ void Listing::add_ingresses(Listed& listed, const std::vector<IngressShare>& ing
 void Listing::put_news_first(const Entries& all, std::uint64_t list) {
   std::vector<std::pair<float, std::size_t>> news;
   for (std::size_t nth = 0; nth < all.size(); ++nth) {
-    if (const Listed& listed = *all[nth].second; listed.level > kGrowth * listed.told) {
-      // Of a carpet that is new, a list can hold little. What has come since goes before it.
-      news.emplace_back(listed.turn == 0 ? kGrowth * listed.level : listed.level, nth);
+    Listed& listed = *all[nth].second;
+    // A replica that has lost the rise can flag it only now.
+    if (listed.told == 0 || (listed.level > 1 && listed.told <= 1)) {
+      listed.turn = list;
+    } else if (listed.level > kGrowth * listed.told) {
+      news.emplace_back(listed.level, nth);
     }
   }
   const auto last = news.begin() + static_cast<std::ptrdiff_t>(std::min(news.size(), kMostNews));
@@ -107,16 +110,13 @@ void Listing::close(std::span<Listing* const> sectors, Time made, bool take_turn
   std::ranges::sort(all, {}, &std::pair<Subject, Listed*>::first);
   const bool is_long = take_turns && all.size() > kLongList;
   const std::uint64_t list = sectors.front()->lists_;
-  // Meters close their lists at different moments, so they give a key its turns apart.
-  const auto salt = static_cast<std::uint64_t>(made.time_since_epoch() / std::chrono::microseconds(1));
   if (is_long) {
     put_news_first(all, list);
     report.brief.reserve(all.size());
   }
-  report.peaks.reserve(is_long ? kMostNews + (all.size() / kListsOfTurns) : all.size());
-  for (std::size_t nth = 0; const auto& [subject, listed] : all) {
+  report.peaks.reserve(all.size());
+  for (const auto& [subject, listed] : all) {
     RatePeak& peak = listed->peak;
-    listed->turn = listed->turn != 0 ? listed->turn : list + ((salt + nth++) % kListsOfTurns);
     if (const std::optional<Key> key = key_of(subject);
         is_long && key && (list < listed->turn || peak.rate == Rate{})) {
       report.brief.push_back({*key, listed->over_until > made, peak.last_over.value_or(Time::min()),
@@ -134,8 +134,7 @@ void Listing::close(std::span<Listing* const> sectors, Time made, bool take_turn
             .calm_from = given.calm_from};
     listed->share = listed->described = 0;
     listed->told = listed->level;
-    // Those that were given together in a short list must not all have their turns together in a long one.
-    listed->turn = is_long ? list + kListsOfTurns : 0;
+    listed->turn = list + kListsOfTurns;
   }
   report.coverage = std::move(coverage);
 }

@@ -39,7 +39,7 @@ class Listing {
     /// Its highest share of the limit since the last list, and since it was first listed.
     float share = 0;
     float level = 0;
-    /// Its level when a list last gave it in full, and the list from which its next turn is due, if it has one yet.
+    /// Its level when a list last gave it in full, and the list from which its next turn is due.
     float told = 0;
     std::uint64_t turn = 0;
     /// A window after it was last busy. Until then that traffic is in the latest window.
@@ -86,7 +86,7 @@ class Listing {
 
   using Entries = std::vector<std::pair<Subject, Listed*>>;
 
-  /// Gives the largest of the new and the grown their turn in the list with this number.
+  /// Gives the new, and the largest of those that have grown, their turn in the list with this number.
   static void put_news_first(const Entries& all, std::uint64_t list);
   /// Narrows the coverage to what holds for this one too, and starts the next span.
   void end_span(RateCoverage& coverage);

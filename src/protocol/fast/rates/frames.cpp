@@ -312,6 +312,47 @@ void head_fields(auto& io, auto& report) {
   });
 }
 
+/// The peaks of a report that no part has yet. The full and the brief go together by subject.
+struct Unsent {
+  std::span<const RatePeak> peaks;
+  std::span<const BriefPeak> brief;
+
+  [[nodiscard]] bool empty() const { return peaks.empty() && brief.empty(); }
+  [[nodiscard]] bool is_next_brief() const {
+    return peaks.empty() || (!brief.empty() && subject_of(brief.front().key) < peaks.front().subject);
+  }
+  [[nodiscard]] Subject next() const { return is_next_brief() ? subject_of(brief.front().key) : peaks.front().subject; }
+};
+
+/// As many as fit the room, and at least one.
+Buffer take_items(Unsent& unsent, std::size_t room, const RateLimit& general, Time made) {
+  Buffer items;
+  items.reserve(kMaxBody);
+  Out out(items, made);
+  for (const RatePeak* last = nullptr; !unsent.empty();) {
+    const std::size_t before = items.size();
+    const bool is_brief = unsent.is_next_brief();
+    out.new_flags();
+    if (!out.present(is_brief || (last != nullptr && is_like(unsent.peaks.front(), *last)))) {
+      peak_fields(out, unsent.peaks.front(), general);
+    } else if (out.present(is_brief)) {
+      brief_fields(out, unsent.brief.front());
+    } else {
+      rise_fields(out, unsent.peaks.front());
+    }
+    if (items.size() > room && before > 0) {
+      items.resize(before);
+      break;
+    }
+    if (is_brief) {
+      unsent.brief = unsent.brief.subspan(1);
+    } else {
+      last = std::exchange(unsent.peaks, unsent.peaks.subspan(1)).data();
+    }
+  }
+  return items;
+}
+
 }  // namespace
 
 std::vector<Buffer> encode(const RateReport& report, Time made) {
@@ -334,35 +375,15 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
   }
   head.coverage = report.coverage;
   const std::size_t room = kMostPartBytes - encode_head(head).size();
-  std::span peaks(report.peaks);
-  std::span brief(report.brief);
-  Buffer items;
-  for (bool goes_on = report.coverage || !peaks.empty(); goes_on; items.clear()) {
-    Out out(items, made);
-    std::size_t size = 0;
-    Subject next{};
-    const RatePeak* last = nullptr;
-    while ((goes_on = !peaks.empty() || !brief.empty())) {
-      const bool is_brief = peaks.empty() || (!brief.empty() && subject_of(brief.front().key) < peaks.front().subject);
-      next = is_brief ? subject_of(brief.front().key) : peaks.front().subject;
-      out.new_flags();
-      if (!out.present(is_brief || (last != nullptr && is_like(peaks.front(), *last)))) {
-        peak_fields(out, peaks.front(), report.limit);
-      } else {
-        out.present(is_brief) ? brief_fields(out, brief.front()) : rise_fields(out, peaks.front());
-      }
-      if (items.size() > room && size > 0) {
-        break;
-      }
-      size = items.size();
-      last = is_brief ? last : &peaks.front();
-      brief = brief.subspan(is_brief ? 1 : 0);
-      peaks = peaks.subspan(is_brief ? 0 : 1);
-    }
+  Unsent unsent{report.peaks, report.brief};
+  for (bool goes_on = report.coverage || !unsent.empty(); goes_on;) {
+    const Buffer items = take_items(unsent, room, report.limit, made);
+    goes_on = !unsent.empty();
+    const Subject next = goes_on ? unsent.next() : Subject{};
     if (head.coverage && report.coverage) {
       head.coverage->last = goes_on ? Subject{raw(next) - 1} : report.coverage->last;
     }
-    Writer(parts.emplace_back(encode_head(head))).append(std::span(items).first(size));
+    Writer(parts.emplace_back(encode_head(head))).append(items);
     if (head.coverage) {
       head.coverage->first = next;
     }
