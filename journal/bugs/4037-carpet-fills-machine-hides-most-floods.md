@@ -39,3 +39,8 @@ The `Carpet` tests in `tests/unit/fast/signaller_test.cpp`. They were not run wi
 ## Cost
 
 For up to 190 ms after a late tick, a carpet's smaller floods wait for their turn, and a very short one can be missed.
+
+## Later
+
+In 0.11.0 a carpet's alerts [cost almost no real time](../carpets.md), and `status` says that ticks are late where it used to name the switches or the limits (`Carpet.TheStatusSaysWhereSignalsHaveWaited`).
+Ticks under `kestrel-carpet` are a fifth as late. Its signals and its counts still fill 32 cores, so this bug stays, and so does its expected failure.

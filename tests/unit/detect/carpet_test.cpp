@@ -98,15 +98,16 @@ TEST(Carpet, AShortOneKeepsItsPeaksAndSumsAndEndsOnTime) {
 }
 
 TEST(Carpet, APeakThatHasItsTurnAfterItsAlertHasEndedIsNoMissedFlood) {
-  SumsRig rig(1);
-  rig.run({}, 2s);
-  rig.run(carpet(3), 700ms, kTwoIngresses);
-  for (int look = 0; look < 10; ++look) {
-    rig.run({}, 300ms, kTwoIngresses);
-    ASSERT_THAT(rig.weaknesses(), IsEmpty()) << look;
+  Detector detector({.rules = rules_with({kLimit}), .meters = false, .started = kStart});
+  detector.on_rates(rises(0, 1, kStart), kStart);
+  for (Time now = kStart + 200ms; now < kStart + 4s; now += 200ms) {
+    RateReport list = empty_list(detector, now);
+    list.peaks = rises(0, now == kStart + 3200ms ? 1 : 0, kStart).peaks;
+    detector.on_rates(list, now);
+    ASSERT_THAT(weaknesses_of(detector, now), IsEmpty());
   }
-  EXPECT_EQ(rig.ended.size(), kCarpetKeys);
-  EXPECT_EQ(rig.started.size(), kCarpetKeys);
+  EXPECT_EQ(detector.ended_alerts().size(), 1U);
+  EXPECT_THAT(detector.active_alerts(), IsEmpty());
 }
 
 TEST(Carpet, AlertsEndWhileItGoesOnJustUnderTheLimit) {
