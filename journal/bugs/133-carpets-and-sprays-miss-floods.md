@@ -108,4 +108,4 @@ A trial build kept no book of alerts at the aggregator, reserved 14,000 tracks a
 
 Late ticks now send fewer keys ([bug 4037](4037-carpet-fills-machine-hides-most-floods.md)), and a node that makes no report says that it is blind ([bug 4022](4022-fast-thread-waits-for-memory.md)). The full scenarios were not run again.
 
-In 0.11.0 a carpet's alerts [cost almost no real time](../carpets.md), and a spray's light adds [are not sorted](../sieve.md). `big-carpet` is still late, since one meter must add 500,000 records in each tick before any key can rest. Adding to cells is over half of its time as a carpet begins.
+In 0.11.0 a carpet's alerts [cost almost no real time](../carpets.md), and a spray's light adds are not sorted. `big-carpet` is still late, since one meter must add 500,000 records in each tick before any key can rest. Adding to cells is over half of its time as a carpet begins.

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -129,7 +130,7 @@ class AlertBook {
   std::atomic<double> bar_ = 1;
   /// A report finds every alert cold, so a search must not touch them.
   absl::btree_map<Subject, std::unique_ptr<Active>> active_;
-  absl::btree_map<std::uint64_t, Active*> by_id_;
+  std::map<std::uint64_t, Active*> by_id_;
   /// How many of them are ending.
   std::size_t ending_ = 0;
   std::deque<Alert> ended_;
