@@ -58,6 +58,8 @@ These are runs of 10 s with two carpets, on 32 EPYC cores that ran nothing else,
 **The 50 misses were most likely my own doing.** In that build a new flood waited for its turn like any other, so a replica that had lost the rises flagged it up to 1.6 s later. Three meters with turns at random would leave about 5% of a carpet over a second late, and 50 is 3%.
 So every new flood is now given in full at once ([bug 10801](bugs/10801-lost-rises-wait-for-turns.md)).
 
+The same build missed nothing in one short run each of `big-carpet` (p99 53 ms, worst 74) and `kestrel-margins` (40 and 44). The later changes were not run at full size.
+
 The machine is still full. A profile of a run in which the host took cores away gave these:
 
 | cores | no carpet | while it lasts |
