@@ -20,18 +20,16 @@ constexpr std::size_t kMostOfLightTick = 4096;
 
 /// It comes first, since it causes most other weaknesses.
 void add_overload(NodeStatus& status, Duration late) {
-  bool is_blind = late > timers::kTooOld;
-  // The switches are silent to a replica that has not greeted them.
-  if (late > timers::kMissedBeat) {
-    is_blind |= std::erase_if(status.weaknesses, [](const Weakness& one) { return one.cause == "no_switch"; }) > 0;
-    std::erase_if(status.problems,
-                  [](const std::string& text) { return text.starts_with("No switch") || text.starts_with("Switch"); });
-  }
+  // The switches are silent to a replica that has no time to greet them, or to read their answers.
+  const bool is_deaf =
+      std::erase_if(status.weaknesses, [](const Weakness& one) { return one.cause == "no_switch"; }) > 0;
+  std::erase_if(status.problems,
+                [](const std::string& text) { return text.starts_with("No switch") || text.starts_with("Switch"); });
   status.weaken("overloaded",
                 "This replica's ticks end late, because its host has too little processor time for its counts. So "
                 "floods are flagged late or missed, and other nodes may seem late from here. Give it more cores, or "
                 "sample its inputs.",
-                is_blind ? std::nullopt : std::optional(Counts{}));
+                is_deaf || late > timers::kTooOld ? std::nullopt : std::optional(Counts{}));
   std::ranges::rotate(status.problems, status.problems.end() - 1);
   std::ranges::rotate(status.weaknesses, status.weaknesses.end() - 1);
 }
@@ -83,10 +81,12 @@ void Ticker::thin(std::uint32_t variable) {
 
 /// One tick that begins late is a pause, which the meters report.
 void Ticker::note_work(Time now) {
-  if (ending_due_ != kNever && now - ending_due_ > timers::kLateSignal &&
-      (last_was_late_ || now - began_ > timers::kFastBeat)) {
-    overload_.note(now - ending_due_, now);
+  const Duration late = now - std::min(ending_due_, now);
+  const bool is_overloaded = late > timers::kLateSignal && (last_was_late_ || now - began_ > timers::kFastBeat);
+  if (is_overloaded) {
+    overload_.note(late, now);
   }
+  is_far_behind_ = is_overloaded && late > timers::kFastBeat;
 }
 
 void Ticker::end_tick(Time now) {

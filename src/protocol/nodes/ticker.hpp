@@ -59,6 +59,8 @@ class Ticker final : public Machine {
   /// As Signaller::add_packed, but however many light adds come, they take neither memory nor a sort: they join the
   /// counts that the replica of own() holds back.
   void add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes);
+  /// Whether its flags are far too late already, so that what matters most is to be able to say so.
+  [[nodiscard]] bool is_far_behind() const { return is_far_behind_; }
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
   /// The first call makes it, and ticks then signal its targets too. For any thread, but one at a time.
@@ -103,6 +105,7 @@ class Ticker final : public Machine {
   /// When the work on the present tick began.
   Time began_ = kNever;
   bool last_was_late_ = false;
+  bool is_far_behind_ = false;
   rates::Trouble overload_;
   FastLane lane_;
   Signaller signaller_;

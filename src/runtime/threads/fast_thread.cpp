@@ -26,6 +26,14 @@ constexpr Duration kMostReceiving = 1ms;
 /// In a turn, of the datagrams that the first thread has passed on.
 constexpr std::size_t kMostFromFirst = 64;
 
+/// Threads in real time that cannot keep up leave nothing to the ordinary ones, which report that. Where they outnumber
+/// the cores, one that sleeps only lets the next run. So all on a host rest together, by its clock.
+void rest_with_others() {
+  constexpr Duration kPeriod = 50ms;
+  constexpr Duration kRest = 5ms;
+  std::this_thread::sleep_for(kRest - (Clock::now().time_since_epoch() % kPeriod));
+}
+
 Seed make_seed() { return std::bit_cast<Seed>(make_cluster_key()); }
 
 }  // namespace
@@ -108,6 +116,9 @@ void FastThread::take_turns(const std::stop_token& stop) {
     if (obey_order()) {
       wakening = {.at = Clock::now()};
       continue;
+    }
+    if (ticker_ != nullptr && ticker_->is_far_behind()) {
+      rest_with_others();
     }
     if (unfinished_) {
       // The kernel looks for an idle core only when a thread wakes.
@@ -232,6 +243,9 @@ void FastThread::interrupt_turn() {
   ticker_->note_work(now);
   if (order_ == &update_status_) {
     obey_order();
+  }
+  if (ticker_->is_far_behind()) {
+    rest_with_others();
   }
   std::this_thread::yield();
 }
