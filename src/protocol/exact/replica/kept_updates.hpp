@@ -1,8 +1,7 @@
 // A publisher's latest saved updates.
 #pragma once
 
-#include <deque>
-
+#include "protocol/base/fifo.hpp"
 #include "protocol/machine/context.hpp"
 
 namespace tallycast {
@@ -41,7 +40,7 @@ class KeptUpdates {
 
   std::size_t most_bytes_;
   std::size_t bytes_ = 0;
-  std::deque<Kept> kept_;
+  Fifo<Kept> kept_;
 };
 
 }  // namespace tallycast

@@ -206,7 +206,8 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
   context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
   last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
   Buffer frame = window.spare_frame();
-  frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block_bytes + kSignatureBytes);
+  // So that it fits any later update too.
+  frame.reserve(context_->cluster.tuning.datagram_bytes);
   Context::begin(frame, piece.topic);
   Writer writer(frame);
   writer(header);

@@ -1,8 +1,7 @@
 // One life's updates, from their first sending until they are saved.
 #pragma once
 
-#include <deque>
-
+#include "protocol/base/fifo.hpp"
 #include "protocol/exact/replica/credit.hpp"
 #include "protocol/exact/replica/kept_updates.hpp"
 #include "protocol/fabric/link/switch_link.hpp"
@@ -51,7 +50,7 @@ class SendWindow {
 
   [[nodiscard]] Life life() const { return life_; }
   [[nodiscard]] Mark next_id() const { return id_at(updates_.size()); }
-  [[nodiscard]] const std::deque<Outgoing>& updates() const { return updates_; }
+  [[nodiscard]] const Fifo<Outgoing>& updates() const { return updates_; }
   [[nodiscard]] bool has_sent_all() const { return sent_ == updates_.size(); }
   [[nodiscard]] std::size_t unsent() const { return updates_.size() - sent_; }
   /// How many of updates() will have been sent after the next send_new().
@@ -126,7 +125,7 @@ class SendWindow {
   /// The number before the first of `updates_`.
   std::uint64_t saved_;
   KeptUpdates kept_{context_->cluster};
-  std::deque<Outgoing> updates_;
+  Fifo<Outgoing> updates_;
   std::vector<Buffer> spare_frames_;
   std::size_t bytes_ = 0;
   /// How many have been sent, and what those would take at a node that held them all.

@@ -56,7 +56,10 @@ void Contact::leave(Time now) {
 }
 
 void Contact::send_hello(Time now) {
-  context_->send(with_, Hello{run_, now.time_since_epoch().count(), subscription_, context_->route_bytes()});
+  // A copy would be allocated.
+  Hello hello{run_, now.time_since_epoch().count(), std::move(subscription_), context_->route_bytes()};
+  context_->send(with_, hello);
+  subscription_ = std::move(hello.subscription);
   hello_sent_ = now;
   changed_at_ = std::min(changed_at_, now);
 }
