@@ -82,11 +82,9 @@ void Ticker::thin(std::uint32_t variable) {
 /// One tick that begins late is a pause, which the meters report.
 void Ticker::note_work(Time now) {
   const Duration late = now - std::min(ending_due_, now);
-  const bool is_overloaded = late > timers::kLateSignal && (last_was_late_ || now - began_ > timers::kFastBeat);
-  if (is_overloaded) {
+  if (late > timers::kLateSignal && (last_was_late_ || now - began_ > timers::kFastBeat)) {
     overload_.note(late, now);
   }
-  is_far_behind_ = is_overloaded && late > timers::kFastBeat;
 }
 
 void Ticker::end_tick(Time now) {

@@ -59,8 +59,8 @@ class Ticker final : public Machine {
   /// As Signaller::add_packed, but however many light adds come, they take neither memory nor a sort: they join the
   /// counts that the replica of own() holds back.
   void add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes);
-  /// Whether its flags are far too late already, so that what matters most is to be able to say so.
-  [[nodiscard]] bool is_far_behind() const { return is_far_behind_; }
+  /// Its latest tick had to wait for a core, though it runs in real time.
+  [[nodiscard]] bool has_queued() const { return has_queued_; }
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
   /// The first call makes it, and ticks then signal its targets too. For any thread, but one at a time.
@@ -105,7 +105,6 @@ class Ticker final : public Machine {
   /// When the work on the present tick began.
   Time began_ = kNever;
   bool last_was_late_ = false;
-  bool is_far_behind_ = false;
   rates::Trouble overload_;
   FastLane lane_;
   Signaller signaller_;
@@ -115,7 +114,6 @@ class Ticker final : public Machine {
   Time due_;
   Time bin_ends_ = kNever;
   bool is_silent_ = false;
-  /// This tick had to wait for a core, though it runs in real time.
   bool has_queued_ = false;
   /// It has had a spray's adds.
   bool has_thinned_ = false;

@@ -26,12 +26,15 @@ constexpr Duration kMostReceiving = 1ms;
 /// In a turn, of the datagrams that the first thread has passed on.
 constexpr std::size_t kMostFromFirst = 64;
 
-/// Threads in real time that cannot keep up leave nothing to the ordinary ones, which report that. Where they outnumber
-/// the cores, one that sleeps only lets the next run. So all on a host rest together, by its clock.
-void rest_with_others() {
+/// Where threads in real time fill the cores, the ordinary ones that report that run once a second, and the kernel
+/// stops all ticks for 50 ms to let them. One thread that slept would only let the next tick run. So all on a host rest
+/// together, by its clock. Returns whether it did.
+bool rest_with_others(Time now) {
   constexpr Duration kPeriod = 50ms;
-  constexpr Duration kRest = 5ms;
-  std::this_thread::sleep_for(kRest - (Clock::now().time_since_epoch() % kPeriod));
+  constexpr Duration kRest = 4ms;
+  const Duration left = kRest - (now.time_since_epoch() % kPeriod);
+  std::this_thread::sleep_for(left);
+  return left > Duration{};
 }
 
 Seed make_seed() { return std::bit_cast<Seed>(make_cluster_key()); }
@@ -101,6 +104,9 @@ void FastThread::take_turns(const std::stop_token& stop) {
   Receiver::Wakening wakening{.at = Clock::now()};
   RealTimePause real_time;
   for (Time due = kLongAgo; !stop.stop_requested();) {
+    if (ticker_ != nullptr && ticker_->has_queued() && rest_with_others(wakening.at)) {
+      wakening = {.at = Clock::now()};
+    }
     begin_turn(wakening);
     if (const auto lag = publishes_ ? lag_.review(passed_.size() == 0, wakening.at) : std::nullopt) {
       ticker_->set_lag(*lag);
@@ -116,9 +122,6 @@ void FastThread::take_turns(const std::stop_token& stop) {
     if (obey_order()) {
       wakening = {.at = Clock::now()};
       continue;
-    }
-    if (ticker_ != nullptr && ticker_->is_far_behind()) {
-      rest_with_others();
     }
     if (unfinished_) {
       // The kernel looks for an idle core only when a thread wakes.
@@ -244,10 +247,9 @@ void FastThread::interrupt_turn() {
   if (order_ == &update_status_) {
     obey_order();
   }
-  if (ticker_->is_far_behind()) {
-    rest_with_others();
+  if (!rest_with_others(now)) {
+    std::this_thread::yield();
   }
-  std::this_thread::yield();
 }
 
 bool FastThread::obey_order() {
