@@ -37,7 +37,7 @@ class Inlet {
   void add(Key key, Counts counts) {
     adder_->add(key, counts);
     if (hosts_ != nullptr) [[unlikely]] {
-      add_to_host(key, counts);
+      add_to_host(key, counts.bytes, counts.packets);
     }
   }
   void end_feed() {
@@ -47,8 +47,9 @@ class Inlet {
   }
 
  private:
-  [[gnu::noinline]] void add_to_host(Key key, Counts counts) {
-    hosts_->add({std::uint64_t{raw(key)} << kHostBits, 0, kHostProof, kHostBits}, counts);
+  /// Given as Counts, the two would pass through the stack, which stalls for longer than the add takes.
+  [[gnu::noinline]] void add_to_host(Key key, std::uint64_t bytes, std::uint64_t packets) {
+    hosts_->add({std::uint64_t{raw(key)} << kHostBits, 0, kHostProof, kHostBits}, {bytes, packets});
   }
 
   Adder* adder_;

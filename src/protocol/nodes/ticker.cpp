@@ -1,6 +1,7 @@
 #include "protocol/nodes/ticker.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "protocol/exact/shards/sharded_replica.hpp"
@@ -17,6 +18,15 @@ constexpr std::size_t kMostBeforeSignal = 8192;
 /// A tick that begins later than this shows that its host is full. If it has more entries than this, it gives way.
 constexpr Duration kLongestWaitForCore = std::chrono::microseconds(2500);
 constexpr std::size_t kMostOfLightTick = 4096;
+
+void hold_all(ShardedReplica& replica, std::uint32_t variable, PackedAdds adds) {
+  std::array<Entry, 2048> entries;
+  for (std::size_t at = 0; at < adds.size(); at += entries.size()) {
+    const std::span part = std::span(entries).first(std::min(entries.size(), adds.size() - at));
+    std::ranges::generate(part, [&adds, nth = at]() mutable { return adds[nth++]; });
+    replica.hold(variable, part);
+  }
+}
 
 /// It comes first, since it causes most other weaknesses.
 void add_overload(NodeStatus& status, Duration late) {
@@ -64,6 +74,14 @@ TargetSignaller& Ticker::targets(Time now) {
 }
 
 void Ticker::add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes) {
+  // The heavy keys of a long backlog would pile up, and could be in no rate.
+  const bool is_too_old = began_ != kNever && passed.to != Time{} && passed.to < began_ - timers::kTooOld;
+  if (replica_ != nullptr && is_too_old && lanes == Lanes::kBoth && adds.size() > kMostOfLightTick) {
+    hold_all(*replica_, variable, adds);
+    signaller_.note_omitted(variable);
+    host_->on_long_tick();
+    return;
+  }
   while (replica_ != nullptr && adds.size() > signaller_.counts(variable).room(kMostAdds)) {
     const std::size_t room = signaller_.counts(variable).room(kMostAdds);
     signaller_.add_packed(variable, {adds.words.first(room), adds.wide}, passed, lanes);

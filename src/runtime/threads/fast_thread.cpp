@@ -247,9 +247,8 @@ void FastThread::interrupt_turn() {
   if (order_ == &update_status_) {
     obey_order();
   }
-  if (!rest_with_others(now)) {
-    std::this_thread::yield();
-  }
+  std::this_thread::yield();
+  rest_with_others(Clock::now());
 }
 
 bool FastThread::obey_order() {

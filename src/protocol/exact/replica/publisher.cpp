@@ -109,7 +109,7 @@ void Publisher::retire(std::uint64_t safe_through) {
     }
   }
   window_.reset();
-  manifests_.clear();
+  unannounced_ = {};
 }
 
 void Publisher::stop() {
@@ -231,34 +231,31 @@ void Publisher::make_manifests(Mark first, const std::vector<PendingTick::Piece>
   if (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared)) {
     return;
   }
-  Manifest manifest{
-      .first = first, .holding = is_holding_ || pending_.held() > 0, .end_us = in_us(now.time_since_epoch())};
+  const bool holding = is_holding_ || pending_.held() > 0;
   for (const PendingTick::Piece& piece : pieces) {
-    manifest.topics.push_back(piece.topic);
-    if (manifest.topics.size() == Manifest::kMaxTopics || &piece == &pieces.back()) {
-      manifests_.push_back(manifest);
-      manifest.first.number += manifest.topics.size();
-      manifest.topics.clear();
-    }
+    unannounced_.push_back({first, holding, in_us(now.time_since_epoch()), piece.topic});
+    ++first.number;
   }
 }
 
 /// A reader waits for each update that it has heard of, so none is announced while it waits for room.
 void Publisher::send_manifests() {
-  if (manifests_.empty()) {
+  if (unannounced_.empty()) {
     return;
   }
   const std::uint64_t end = saved_through() + 1 + window_->sendable();
-  while (!manifests_.empty() && manifests_.front().first.number < end) {
-    Manifest& rest = manifests_.front();
-    Manifest part = rest;
-    part.topics.resize(std::min<std::uint64_t>(part.topics.size(), end - part.first.number));
-    context_->send(link_->current(), part, kManifestTopic);
-    rest.first.number += part.topics.size();
-    rest.topics.erase(rest.topics.begin(), rest.topics.begin() + std::ssize(part.topics));
-    if (rest.topics.empty()) {
-      manifests_.pop_front();
+  const auto next_may_go = [&] { return !unannounced_.empty() && unannounced_.front().id.number < end; };
+  while (next_may_go()) {
+    const Unannounced first = unannounced_.front();
+    Manifest manifest{first.id, std::move(manifest_topics_), first.holding, first.end_us};
+    for (manifest.topics.clear(); next_may_go() && manifest.topics.size() < Manifest::kMaxTopics &&
+                                  unannounced_.front().end_us == first.end_us &&
+                                  unannounced_.front().id.number == first.id.number + manifest.topics.size();
+         unannounced_.pop_front()) {
+      manifest.topics.push_back(unannounced_.front().topic);
     }
+    context_->send(link_->current(), manifest, kManifestTopic);
+    manifest_topics_ = std::move(manifest.topics);
   }
 }
 

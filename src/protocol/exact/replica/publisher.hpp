@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "protocol/base/fifo.hpp"
 #include "protocol/exact/replica/pending_tick.hpp"
 #include "protocol/exact/replica/registration.hpp"
 #include "protocol/exact/replica/send_window.hpp"
@@ -87,6 +88,13 @@ class Publisher {
   void add_problems(std::vector<std::string>& problems, Time now) const;
 
  private:
+  struct Unannounced {
+    Mark id;
+    bool holding = false;
+    std::uint64_t end_us = 0;
+    Topic topic{};
+  };
+
   [[nodiscard]] std::uint64_t saved_through() const {
     return window_->next_id().number - 1 - window_->updates().size();
   }
@@ -111,8 +119,9 @@ class Publisher {
   /// Both are set while a life is being replaced, and neither once a later one has published.
   std::optional<Registration> registration_;
   std::optional<SendWindow> window_;
-  /// Of the updates that the window has yet to send.
-  std::deque<Manifest> manifests_;
+  /// For the manifests of the updates that the window has yet to send. The second is kept for the sake of its memory.
+  Fifo<Unannounced> unannounced_;
+  std::vector<Topic> manifest_topics_;
   Mark predecessor_;
   std::uint64_t last_with_entries_ = 0;
   bool is_paused_ = false;
