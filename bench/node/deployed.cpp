@@ -66,17 +66,28 @@ void Deployed::detect(Aggregator& aggregator) {
 void Deployed::start_monitor(Record& record) {
   // The monitor would log what the record has anyway, and hide the output of a node that crashes.
   std::cerr.rdbuf(nullptr);
-  monitor_.emplace(name_, [this, &record] {
-    service::NodeReport report{.status = node_->status()};
-    if (detection_) {
-      detection_->add_to(report);
-    }
+  const auto admit = [this, &record](const service::NodeReport& report) {
+    const std::scoped_lock alone(admitting_);
     for (const Weakness& weakness : report.status.weaknesses) {
       Admission admission{.at = record.now()};
       weakness.cause.copy(admission.cause.data(), admission.cause.size() - 1);
       record.admissions.push(admission);
     }
+  };
+  monitor_.emplace(name_, [this, admit] {
+    service::NodeReport report{.status = node_->status()};
+    if (detection_) {
+      detection_->add_to(report);
+    }
+    admit(report);
     return report;
+  });
+  scraper_ = std::jthread([this, admit](const std::stop_token& stop) {
+    for (; detection_ && !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
+      if (const auto report = monitor_->last(); service::is_stalled(*report)) {
+        admit(*report);
+      }
+    }
   });
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <optional>
+#include <thread>
 
 #include "bench/node/record.hpp"
 #include "detector/node/detection.hpp"
@@ -36,7 +38,10 @@ class Deployed {
   service::NodeName name_;
   service::Roster roster_;
   std::optional<service::Detection> detection_;
+  std::mutex admitting_;
   std::optional<service::Monitor> monitor_;
+  /// Looks at the monitor as a scrape of the metrics would, since one that stands still can itself record nothing.
+  std::jthread scraper_;
 };
 
 }  // namespace tallycast::bench
