@@ -25,3 +25,7 @@ If too many publishers are missing and no other problem explains it, the replica
 ## Cost
 
 None.
+
+## Later
+
+A replica whose own ticks cannot keep up now says `overloaded`, before any other problem. `SprayRules.AReplicaWhoseTicksKeepEndingLateNamesItsOwnHostFirst` shows that. Script 117 was still not run again.

@@ -1,6 +1,6 @@
 # 4021. A full machine misses floods
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -19,3 +19,7 @@ With 160 replicas on four cores, threads in real time left ordinary ones almost 
 ## Test
 
 No test shows it. It takes some 160 replicas on four cores, and then shows only in some runs.
+
+## Later
+
+On six cores that carry 80 replicas, runs with 100 to 150 missed no flood, and the worst flag took 67 ms at 150. A full host now [says so](../sieve.md#past-the-capacity), which `SprayRules.AReplicaWhoseTicksKeepEndingLateNamesItsOwnHostFirst` shows. The run with 160 replicas on four cores was not repeated.

@@ -26,3 +26,7 @@ So no test shows what is left.
 ## Cost
 
 None.
+
+## Later
+
+A steady tick now [allocates nothing](../sieve.md#no-allocation-in-a-steady-tick), healthy or sprayed, and `Allocations` in `tests/unit/heap` counts that. A table that grows can still wait for a page. The wait was still not reproduced.

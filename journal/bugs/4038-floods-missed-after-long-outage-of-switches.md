@@ -26,3 +26,7 @@ No test shows the missed floods, since they have not been reproduced.
 ## Cost
 
 After a pause of its host, such a thread can hold up a tunnel for those 10 s.
+
+## Later
+
+`outage` with 50 replicas on six cores, and both switches gone for 20 s, missed no flood, and its worst flag took 17 ms. It had no restarts, so this is still not reproduced.

@@ -21,3 +21,7 @@ Its two likely causes are [fixed](../real-time-heap.md): the fast thread waited 
 ## Test
 
 `Crossings` in `tests/unit/heap`, and `AReplicaWhoseTicksWaitForACoreKeepsRealTimeBehindAQueue`, each fail without their rule.
+
+## Later
+
+The dating of a Welcome now has its test, `AfterAWaitForACore` in `tests/unit/fast`, and a steady tick allocates nothing. Both suspected causes are thus fixed and tested, but the run still cannot be repeated.
