@@ -1,6 +1,6 @@
 # 1278. After a cut between two distant sites, a replica beside its switch repairs slowly
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -17,11 +17,12 @@ Behind it lies a second limit: each stream has one request of at most 256 update
 
 ## Fix
 
-None. Repair would need a round trip for each peer, a choice of peers by distance, and several paced requests for a stream.
+Where the sites are declared as regions, repair now has a round trip for each region, asks the nearest peers first, and has [many paced windows on their way](../saving-between-regions.md). With the test's load and 250 ms one way, totals were exact 747, 970, 994 and 1,007 ms after the drain, in four seeds.
+That is at the edge of P3. Sites that are not declared are as slow as before.
 
 ## Test
 
-`KnownIssues.AReplicaBesideItsSwitchRepairsFromAFarSiteWithinASecond` in `tests/sim/catch_up_test.cpp`, which is expected to fail.
+`KnownIssues.AReplicaBesideItsSwitchRepairsFromAFarSiteWithinASecond` in `tests/sim/catch_up_test.cpp`, which is expected to fail. `ARegionRepairsFromAFarOneInThreeRoundTrips` in `tests/sim/region_rules_test.cpp` has the same load with regions, and allows 1.5 s.
 
 ## Cost
 

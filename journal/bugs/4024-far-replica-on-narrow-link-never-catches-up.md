@@ -24,6 +24,8 @@ Bug 151's fix ends the first half. With 2 million keys and 500 ms, a replica cat
 Once 256 updates are unanswered, a replica asks its neighbours for only four at a time, and less often. In a like setting that left 2,800 duplicates, where the failing draw had 6,200.
 The queue still fills for some seconds, and the replica takes over the 6.7 s that the trial allows. That stays open. Doubling the wait in place of shrinking the request was no better.
 
+On a declared map, a witness with an empty disk takes one snapshot and [catches up within 2.5 s](../saving-between-regions.md) under the whole load, in the simulator. The case above that is open has no regions, and is unchanged.
+
 ## Test
 
 `OneSnapshotOfTwoMillionKeysIsEnoughForAFarReplica` and `ANeighbourIsNotAskedForMuchAgainWhileItsAnswerMayBeOnItsWay` in `tests/sim/catch_up_test.cpp`. `KnownIssues.RepairsDoNotFillAQueueOfSecondsBeforeALeaf` is expected to fail.

@@ -67,7 +67,7 @@ inline Plan plan_on(const Map& map, Takes takes, double frames) {
   cluster.tuning.witness_retain_bytes = cluster.tuning.witness_log_bytes = std::size_t{16} << 20U;
   plan.inspections_per_read = 100;
   plan.background = [=, dice = Dice(plan.seed)](std::uint16_t replica, Time, const auto& add) mutable {
-    for (double left = kEntriesInFrame * frames / std::sqrt(replica + 1); left > 0; --left) {
+    for (auto left = std::lround(kEntriesInFrame * frames / std::sqrt(replica + 1)); left > 0; --left) {
       add(0, Entry{static_cast<Key>(dice.below(keys)), {dice.bits() >> 38U, dice.bits() >> 44U}});
     }
   };
@@ -86,8 +86,8 @@ class OnAMap : public Simulation {
       const RegionId to = places.region_of(packet.to);
       crossed[packet.kind()] += from != to ? packet.bytes.size() : 0;
       const auto path = std::chrono::duration_cast<Duration>(places.round_trip(from, to) * stretch / 2);
-      const bool is_cut = from != to && (cut == from || cut == to);
-      return Way{to_core(packet.from) + path + to_core(packet.to), is_cut ? 1 : (from != to ? map.loss : 0)};
+      const double loss = cut == from || cut == to ? 1 : map.loss;
+      return Way{to_core(packet.from) + path + to_core(packet.to), from != to ? loss : 0};
     };
     service.overloaded = true;
     require("start", 5s, [this] { return is_ready() && lag() < 1s; });

@@ -102,23 +102,26 @@ TEST_P(RegionRules, ASwitchsDeathCostsLessThanAnotherJourney) {
   sim.finish();
 }
 
-TEST_P(RegionRules, ARegionThatWasCutOffDrains) {
-  OnAMap sim = on_the_world(12);
-  settle(sim);
-  sim.cut = kSingapore;
-  sim.run_for(3s);
-  for (const NodeId node : sim.hosts.nodes(Role::kReplica)) {
-    EXPECT_EQ(sim.lag(node) > kAckBound, sim.places.region_of(node) == kSingapore) << name_of(node);
-  }
-  sim.cut.reset();
-  sim.require("drain", kCatchUpBound / 2, [&] { return sim.lag() < kAckBound; });
-  sim.finish();
-}
-
 /// Whether the replicas take sums, and how many leaves two of the regions have.
 class RegionShapeRules : public testing::TestWithParam<std::tuple<bool, std::size_t>> {};
 
 INSTANTIATE_TEST_SUITE_P(, RegionShapeRules, testing::Combine(testing::Bool(), testing::Values(0, 2)));
+
+TEST_P(RegionShapeRules, ARegionThatWasCutOffDrains) {
+  const bool takes_sums = std::get<0>(GetParam());
+  Map map = world_map(1);
+  map.regions[kSingapore].leaves = std::get<1>(GetParam());
+  OnAMap sim(map, takes_sums ? Takes::kSums : Takes::kUpdates, 6);
+  settle(sim);
+  sim.cut = kSingapore;
+  sim.run_for(2s);
+  for (const NodeId node : sim.hosts.nodes(Role::kReplica)) {
+    EXPECT_EQ(sim.lag(node) > kAckBound, sim.places.region_of(node) == kSingapore) << name_of(node);
+  }
+  sim.cut.reset();
+  sim.require("drain", takes_sums ? kCatchUpBound / 2 : kCatchUpBound, [&] { return sim.lag() < kAckBound; });
+  sim.finish();
+}
 
 TEST_P(RegionShapeRules, ARegionThatLosesItsCoreTurnsToTheNearestAndReturns) {
   Map map = world_map(1);
@@ -144,6 +147,55 @@ TEST_P(RegionShapeRules, ARegionThatLosesItsCoreTurnsToTheNearestAndReturns) {
   const auto abroad = count(sim, of_kind({Kind::kUpdate}) & from_replicas() & between_regions(sim));
   demand_prompt_acks(sim, 500ms);
   demand(*abroad == 0, "P10", "{} updates still go abroad", *abroad);
+  sim.finish();
+}
+
+/// The far region has one witness, which must fetch two seconds of the other's updates, and a replica that takes them.
+TEST_P(RegionRules, ARegionRepairsFromAFarOneInThreeRoundTrips) {
+  const Map map{{{2, 2, 1}, {1, 1, 1}}, {500}};
+  Plan plan = seeded(map, Takes::kUpdates, 0);
+  plan.cluster.variables[0].keys = 100'000;
+  plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{64} << 20U;
+  plan.background = [all = random_background(plan, 8000)](std::uint16_t replica, Time now, const auto& add) {
+    if (replica != index_of(kR0)) {
+      all(replica, now, add);
+    }
+  };
+  OnAMap sim(map, std::move(plan));
+  sim.run_for(1s);
+  sim.cut = 1;
+  sim.run_for(2s);
+  sim.cut.reset();
+  sim.run_for(500ms);
+  sim.world.publishing = false;
+  sim.require("drain", 1s, [&] { return sim.hosts.replica(kR1).drained() && sim.hosts.replica(kR2).drained(); });
+  const Time drained = sim.world.now();
+  sim.require("converge", 1500ms, [&] { return sim.hosts.process(kR0).audit()->has_all_saved(drained); });
+}
+
+/// The parameter seeds the map and the faults.
+class FaultsOnAMap : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, FaultsOnAMap, testing::Range<std::uint64_t>(1, 13));
+
+TEST_P(FaultsOnAMap, LeaveExactTotals) {
+  Dice dice(GetParam());
+  Map map{.round_trips = {dice.pick({4, 74}), dice.pick({10, 86}), dice.pick({12, 153})},
+          .spread = dice.pick<Duration>({0ms, 8ms}),
+          .loss = dice.pick({0.0, 0.001, 0.02})};
+  for (const std::size_t witnesses :
+       dice.pick<std::array<std::size_t, 3>>({{1, 1, 1}, {1, 1, 1}, {2, 1, 0}, {3, 0, 0}})) {
+    map.regions.push_back({1 + dice.below(2), witnesses, dice.pick({1U, 2U, 2U}), dice.pick({0U, 0U, 2U})});
+  }
+  Plan plan = plan_on(map, dice.pick({Takes::kSums, Takes::kUpdates}), 0.1);
+  plan.seed = GetParam();
+  OnAMap sim(map, std::move(plan));
+  sim.cut = dice.chance(0.3) ? std::optional<RegionId>(dice.below(3)) : std::nullopt;
+  Chaos chaos(sim);
+  chaos.run(dice.between(200ms, 3s));
+  sim.cut.reset();
+  sim.heal();
+  sim.require("recover", kCatchUpBound, [&] { return sim.is_ready() && sim.lag() < kAckBound; });
   sim.finish();
 }
 

@@ -195,6 +195,22 @@ void keep_calling(RegisterScript& sim, Caller& caller, Time end) {
 class RegisterRules : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(, RegisterRules, testing::Range(1, 4));
 
+// The caller is as far from the witnesses as Singapore is from Virginia, California and the Netherlands.
+TEST_P(RegisterRules, ACallFromAnotherContinentTakesOnlyItsRoundTrips) {
+  RegisterScript sim(GetParam());
+  sim.fabric.set_path(kR0, {.round_trip = 140ms});
+  sim.fabric.set_path(kW0, {.round_trip = 96ms});
+  sim.fabric.set_path(kW1, {.round_trip = 33ms});
+  sim.fabric.set_path(kW2, {.round_trip = 33ms});
+  sim.run_for(1s);
+  ASSERT_TRUE(sim.call(0, 0, 200ms));
+  const std::size_t requests = sim.requests;
+  // It prepares and proposes, and in between the witnesses fetch the value.
+  ASSERT_TRUE(sim.call(0, 100, 4 * 180ms));
+  EXPECT_EQ(sim.callers[0].cached["a"].outcome, Outcome::kChanged);
+  EXPECT_LE(sim.requests - requests, 6 * kWitnesses);
+}
+
 TEST_P(RegisterRules, CallsAreLinearizableUnderEveryFault) {
   constexpr int kSeeds = 50;
   std::uint64_t changes = 0;

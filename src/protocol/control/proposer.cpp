@@ -14,7 +14,10 @@ constexpr unsigned kMostDoublings = 4;
 }  // namespace
 
 Proposer::Proposer(Context& context) : context_(&context), values_(context, Party::kProposer) {
-  timeouts_.fill(timers::kAssumedRoundTrip);
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    const Duration declared = context.places.round_trip(context.self, acceptor_at(witness).node);
+    timeouts_.at(witness) = std::min(declared + timers::kAssumedRoundTrip, timers::kLongestRoundTrip);
+  }
 }
 
 Proposer::CallId Proposer::call(std::string_view name, CellValue cached, std::optional<Change> change) {

@@ -82,6 +82,10 @@ void validate_places(const Cluster& cluster) {
     for (const NodeSpec& node : cluster.nodes(role)) {
       validate_name(node.region);
       validate_name(node.site);
+      if (node.leaf && cluster.leaves.at(*node.leaf).region != node.region) {
+        throw Error(fmt::format("the {} at {} names leaf {}, which is in another region", name_of(role), node.address,
+                                *node.leaf));
+      }
     }
   }
   const Places checked(cluster);
@@ -183,10 +187,6 @@ void Cluster::validate() const {
       if (node.leaf && *node.leaf >= leaves.size()) {
         throw Error(
             fmt::format("the {} at {} names leaf {}, which does not exist", name_of(role), node.address, *node.leaf));
-      }
-      if (node.leaf && leaves[*node.leaf].region != node.region) {
-        throw Error(fmt::format("the {} at {} names leaf {}, which is in another region", name_of(role), node.address,
-                                *node.leaf));
       }
       if (role == Role::kLeaf && node.leaf && leaves[*node.leaf].leaf) {
         throw Error(fmt::format("the leaf at {} names leaf {}, which itself names one; there are at most two tiers",

@@ -32,7 +32,7 @@ Time SwitchPipeline::poll(Time now) {
       if (!std::exchange(has_input_, false)) {
         return std::min(relay_due, shards_due);
       }
-      batches_left_ = batches_.in_round;
+      batches_left_ = batches_.in_round * batches_.rounds_gathered;
     }
     // However late it is, it rests for half a batch. It runs in real time, and must leave its core to others too.
     const Duration length = batches_.length();

@@ -23,6 +23,9 @@ constexpr unsigned kAttemptsWithoutPause = 4;
 constexpr std::size_t kMostRanks = 8;
 /// What a far node asks for at once.
 constexpr std::uint16_t kUpdatesInPiece = 4;
+/// Between regions a window leaves in each such time, in larger pieces, so that repair is as quick at any distance.
+constexpr Duration kWindowStep = 25ms;
+constexpr std::uint16_t kUpdatesInLongPiece = 64;
 
 }  // namespace
 
@@ -58,7 +61,7 @@ void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
 
 void Repairer::on_repair(NodeId from, const Update& update, Time now) {
   const Mark& id = update.header.id;
-  const Stream* const stream = ledger_->streams.find(id);
+  Stream* const stream = ledger_->streams.find(id);
   const bool is_new = stream != nullptr && id.number > stream->through && !stream->early.contains(id.number);
   if (role_of(from) == Role::kLeaf) {
     shared_repair_at_ = is_new ? now : shared_repair_at_;
@@ -67,6 +70,10 @@ void Repairer::on_repair(NodeId from, const Update& update, Time now) {
   if (const std::optional<NodeId> leaf = link_->shared_leaf();
       leaf && is_new && peers_->has_neighbours() && !peers_->is_neighbour(from)) {
     context_->relay(*leaf, update.frame.bytes());
+  }
+  // Between regions, it would cost round trips to ask the others in turn for the rest of a long hole.
+  if (is_new && link_->distance(from) > Duration{}) {
+    stream->repair.source = from;
   }
   if (keeper_ && from == keeper_->node && is_new) {
     keeper_->helped = now;
@@ -300,7 +307,10 @@ NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
     peer = distance() < 2 ? peer : peers_->witness();
     return attempts % 8 == 0 ? stream.repair.source.value_or(peer) : peer;
   }
-  if (attempts % 4 == 2 && stream.publisher < context_->cluster.replicas.size()) {
+  // A publisher leaves saved updates to the witnesses, and between regions it takes long to say so.
+  const bool is_left_to_witnesses =
+      window_.depth() > 1 && stream.saved > stream.through && attempts < kAttemptsAtWitnesses;
+  if (attempts % 4 == 2 && stream.publisher < context_->cluster.replicas.size() && !is_left_to_witnesses) {
     return node_id(Role::kReplica, stream.publisher);
   }
   // Between regions, a witness has just asked the nearest.
@@ -311,7 +321,7 @@ void Repairer::ask(Stream& stream, Round& round, Time now) {
   round.peer = round.peer ? round.peer : peers_->any();
   Draft& draft = round.drafts[whom_to_ask(stream, *round.peer)];
   const std::uint64_t asked =
-      add_holes(stream, std::min<std::uint64_t>(round.room, kMostAskedAtOnce), draft.request, now);
+      add_holes(stream, std::min(round.room, kMostAskedAtOnce * window_.depth()), draft.request, now);
   if (asked == 0) {
     stream.repair.due = now + timers::kReordering;
     return;
@@ -335,14 +345,16 @@ std::uint64_t Repairer::distance() const {
 }
 
 void Repairer::enqueue(Round& round) {
+  const bool is_far = spread() > Duration{};
+  const std::uint16_t in_piece = is_far ? kUpdatesInPiece : kUpdatesInLongPiece;
   for (auto& [to, draft] : round.drafts) {
     updates_in_pieces_ += draft.updates;
     for (Stream* const stream : draft.streams) {
       stream->repair.tag = 0;
     }
-    while (spread() > Duration{} && draft.updates > kUpdatesInPiece) {
+    while ((is_far || window_.depth() > 1) && draft.updates > in_piece) {
       Run& run = draft.request.runs.front();
-      const std::uint16_t count = std::min(run.count, kUpdatesInPiece);
+      const std::uint16_t count = std::min(run.count, in_piece);
       pieces_.push_back({to, {.request = {{{run.first, count}}}, .updates = count}});
       draft.updates -= count;
       run.first.number += count;
@@ -368,7 +380,8 @@ Time Repairer::send(Time now) {
       stream->repair.tag = tag;
     }
     updates_in_pieces_ -= draft.updates;
-    piece_due_ += spread() * static_cast<std::int64_t>(draft.updates) / static_cast<std::int64_t>(window_.size());
+    const Duration window_takes = window_.depth() > 1 ? std::max(spread(), kWindowStep) : spread();
+    piece_due_ += window_takes * static_cast<std::int64_t>(draft.updates) / static_cast<std::int64_t>(window_.size());
   }
   return pieces_.empty() ? kNever : piece_due_;
 }
@@ -399,6 +412,8 @@ void Repairer::note_image(std::optional<NodeId> server, Time now) {
 
 Time Repairer::poll(Time now, std::optional<NodeId> image_server) {
   note_image(image_server, now);
+  // It may have to ask any two witnesses.
+  window_.set_depth(1 + static_cast<std::uint64_t>(link_->distance(peers_->witness(1)) / kWindowStep));
   const Duration queue = queue_on_shared_link(now);
   for (const RepairWindow::Request& request : window_.expire(now, queue)) {
     settle(request, now);

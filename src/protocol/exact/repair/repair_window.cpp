@@ -146,7 +146,7 @@ void RepairWindow::sample(const Request& request, Time now) {
 void RepairWindow::grow(std::uint64_t arrived) {
   if (size_ < carried_) {
     size_ = std::min(size_ + arrived, carried_);
-  } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
+  } else if (size_ < kUsualWindow || 2 * awaited_ > size_ * depth_) {
     size_ = std::min(size_ + ((arrived + 3) / 4), kMostWindow);
   }
 }

@@ -28,8 +28,11 @@ class RepairWindow {
   RepairWindow(const Context& context, const SwitchLink& link);
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
+  /// So many windows may be on their way at once, one behind the other.
+  void set_depth(std::uint64_t windows) { depth_ = windows; }
+  [[nodiscard]] std::uint64_t depth() const { return depth_; }
   /// How many more updates may be asked for.
-  [[nodiscard]] std::uint64_t room() const { return size_ - std::min(size_, awaited_); }
+  [[nodiscard]] std::uint64_t room() const { return (size_ * depth_) - std::min(size_ * depth_, awaited_); }
   [[nodiscard]] Duration timeout() const;
   [[nodiscard]] Duration quickest() const { return quickest_.least(); }
   /// How much later than the end of its answer an update may still come.
@@ -66,6 +69,7 @@ class RepairWindow {
   /// Below this the size doubles in each round trip. Silence does not lower it, since a dead peer or a longer route
   /// says nothing of what the link carries.
   std::uint64_t carried_;  // NOLINT(modernize-use-default-member-init): the source file has the value.
+  std::uint64_t depth_ = 1;
   std::uint64_t awaited_ = 0;
   Time shrunk_at_ = kLongAgo;
   /// Oldest first.

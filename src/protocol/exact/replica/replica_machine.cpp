@@ -288,7 +288,7 @@ Time ReplicaMachine::poll(Time now) {
   follow_keeper();
   witness_lives_.tell_outranked(now);
   // Its signals need the uplink. While that is full, it serves no more updates than it may publish.
-  const bool is_full = context_->metrics.held_keys > 0 && link_.last_round_trip() > timers::kFeedback;
+  const bool is_full = context_->metrics.held_keys > 0 && link_.has_queue();
   const std::size_t usual_limit = board_ != nullptr ? kMostServedInRealTime : 0;
   repair_server().limit(is_full ? context_->metrics.window_frames : usual_limit);
   if (subscriber_) {

@@ -11,7 +11,8 @@ Reach::Reach(const Context& context, Duration batch)
     : context_(&context),
       own_(context.places.region_of(context.self)),
       order_(context.places.regions_from(own_, Role::kSwitch)) {
-  for (RegionId region = 0; region < context.places.regions(); ++region) {
+  for (std::size_t number = 0; number < context.places.regions(); ++number) {
+    const auto region = static_cast<RegionId>(number);
     regions_.push_back({.round_trip = RoundTrip(batch, context.places.round_trip(own_, region)),
                         .rank = static_cast<std::size_t>(std::ranges::find(order_, region) - order_.begin())});
   }
@@ -50,7 +51,8 @@ Duration Reach::distance(RegionId region) const {
 
 Duration Reach::horizon() const {
   Duration longest{};
-  for (RegionId region = 0; region < regions_.size(); ++region) {
+  for (std::size_t number = 0; number < regions_.size(); ++number) {
+    const auto region = static_cast<RegionId>(number);
     if (!context_->places.nodes_in(region, Role::kReplica).empty()) {
       longest = std::max({longest, distance(region), context_->places.round_trip(own_, region)});
     }

@@ -29,6 +29,9 @@ class Reach {
   [[nodiscard]] const RoundTrip& round_trip(std::size_t of_switch) const {
     return regions_[region_of_[of_switch]].round_trip;
   }
+  [[nodiscard]] Duration quickest(std::size_t of_switch) const {
+    return regions_[region_of_[of_switch]].quickest.least();
+  }
   /// The quickest round trip to that node's region, as measured or else as declared. Zero for this node's own.
   [[nodiscard]] Duration distance(NodeId node) const { return distance(context_->places.region_of(node)); }
   /// The longest round trip to a region that has replicas, as measured or as declared.

@@ -78,11 +78,17 @@ Duration batch_interval(const Cluster& cluster) {
   return std::clamp<Duration>(interval, timers::kShortestBatch, timers::kLongestBatch);
 }
 
+Duration stamping_interval(const Context& context) {
+  const Duration batch = batch_interval(context.cluster);
+  const bool can_wait = context.places.regions() > 1 && !context.has_takers_of_updates();
+  return can_wait ? std::max(timers::kLongestBatch - batch, batch) : batch;
+}
+
 SwitchLink::SwitchLink(Context& context, Interest interest, const Buffer& groups)
     : context_(&context),
       run_(context.random()),
       base_(subscription_for(context, interest, groups)),
-      reach_(context, batch_interval(context.cluster)),
+      reach_(context, stamping_interval(context)),
       greets_all_(base_.takes_data()),
       home_(order_of_switches(context).front()),
       current_(home_),

@@ -18,6 +18,8 @@ namespace tallycast {
 
 /// How long a switch gathers frames before it sends them. Each batch costs a send and a wake-up for every port.
 Duration batch_interval(const Cluster& cluster);
+/// The same for the frames that a switch stamps or imports, which on a map are in less of a hurry than signals.
+Duration stamping_interval(const Context& context);
 
 /// A node uses only the switches within its Reach. It takes from each what that one stamps, and from the current one
 /// what other regions' switches stamp. A witness takes from all switches instead, so that an update crosses to it once.
@@ -72,6 +74,11 @@ class SwitchLink {
 
   void sample_round_trip(Time sent, Time now) { reach_.sample(current_, sent, now); }
   [[nodiscard]] Duration last_round_trip() const { return reach_.round_trip(current_).last(); }
+  /// Whether that shows a long queue. On a map, a node's distance from its own switches is none.
+  [[nodiscard]] bool has_queue() const {
+    return last_round_trip() - timers::kFeedback >
+           (context_->places.regions() > 1 ? reach_.quickest(current_) : Duration{});
+  }
   /// How long to wait for an answer that takes one round trip to the current switch.
   [[nodiscard]] Duration timeout() const { return timeout_of(current_); }
   /// What to add to that for a node of another region. It is zero for one of this node's own.

@@ -19,7 +19,9 @@ struct Batches {
       : round(role_of(context.self) == Role::kLeaf && context.has_takers_of_updates()
                   ? timers::kLeafBatch
                   : batch_interval(context.cluster)),
-        in_round(static_cast<unsigned>((round + kLongest - Duration(1)) / kLongest)) {}
+        in_round(static_cast<unsigned>((round + kLongest - Duration(1)) / kLongest)),
+        rounds_gathered(
+            role_of(context.self) == Role::kSwitch ? static_cast<unsigned>(stamping_interval(context) / round) : 1) {}
 
   [[nodiscard]] Duration length() const { return round / in_round; }
   /// How long a frame that wakes nobody may wait for others. With a round in the socket before that, and another for
@@ -29,6 +31,8 @@ struct Batches {
   /// Stamped frames leave once in each round. It has more than one batch only where many replicas take updates.
   Duration round;
   unsigned in_round;
+  /// Or in every so many rounds, where they go to many ports and then travel far.
+  unsigned rounds_gathered;
 };
 
 }  // namespace tallycast

@@ -17,7 +17,10 @@ bool is_far(const Context& context, NodeId port) {
 
 }  // namespace
 
-Multicast::Multicast(Context& context) : context_(&context), patience_(Batches(context).patience()), ports_(kNodeIds) {}
+Multicast::Multicast(Context& context)
+    : context_(&context),
+      patience_(Batches(context).rounds_gathered > 1 ? Duration{} : Batches(context).patience()),
+      ports_(kNodeIds) {}
 
 void Multicast::subscribe(NodeId port, const Hello& hello, std::size_t trunk_bytes, Time now) {
   Port& known = ports_.at(raw(port));
