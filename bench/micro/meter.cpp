@@ -163,7 +163,7 @@ class Metering {
     cluster_.variables = {{.keys = scenario.cluster.prefixes}};
     cluster_.aggregators.resize(scenario.regions.empty() ? 1 : scenario.cluster.aggregators.value_or(1));
     declare_map(scenario, cluster_);
-    for (std::uint16_t id = 0; id < cluster_.aggregators.size(); ++id) {
+    for (std::uint16_t id = 0; meters_.size() < cluster_.aggregators.size(); ++id) {
       start(meters_.emplace_back(), id);
     }
   }
@@ -191,7 +191,9 @@ class Metering {
 
  private:
   [[nodiscard]] Rate limit() const { return {.bits_per_s = scenario_->detect.threshold_gbps * 1e9}; }
-  [[nodiscard]] std::uint8_t region_of(bench::NodeId node) const { return scenario_->regions.empty() ? 0 : atlas_.place(node).region; }
+  [[nodiscard]] std::uint8_t region_of(bench::NodeId node) const {
+    return scenario_->regions.empty() ? 0 : atlas_.place(node).region;
+  }
   [[nodiscard]] Duration delay(bench::NodeId from, const Meter& to) const {
     return scenario_->regions.empty() ? Duration{} : atlas_.delay(from, to.node);
   }

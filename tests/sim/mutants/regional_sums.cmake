@@ -1,13 +1,13 @@
 # Each region judges the world's sum.
 mutant(sums_are_added ARegionCountsOnceThoughTwoMetersSendItAndFramesAreDoubledLateOrLost P8 fast/meter/tally.cpp
-       "most_of(row->heard[bin], row->told[bin])" "row->heard[bin]")
+       "most_of(row.heard[bin], row.told[bin])" "row.heard[bin]")
 mutant(told_sums_count_again SignalsThatComeAfterAnotherMetersSumOfThemCountOnce P8 fast/meter/tally.cpp "row->is_told != 0 &&" "false &&")
 mutant(regions_are_one TheWeakestFloodIsFlaggedThoughItsBinsCome200MsApart P8 fast/meter/reception.cpp "region = signal.region" "region = 0")
 mutant(counts_where_heard AReplicaThatTwoRegionsHearCountsUnderItsHome P8 fast/meter/reception.cpp "region = signal.region"
        "region = map_.own()")
 mutant(split_unreported ReplicasThatAreSplitBetweenTwoMetersAreReported P9 fast/meter/exchange.cpp
        ".health = std::move(coverage->health)," "")
-mutant(sums_sent_once ALaterFrameRepairsLostOnes P8 fast/meter/tally.cpp "return row == nullptr || --row->sweeps == 0;"
+mutant(sums_sent_once ALaterFrameRepairsLostOnes P8 fast/meter/tally.cpp "return row == nullptr || row->sweeps-- == 1;"
        "if (row != nullptr && row->growth == 0 && row->is_due != 0) { row->is_due = 0; due_.pop_back(); } return row == nullptr || --row->sweeps == 0;")
 mutant(far_clocks_are_sure UnsureClocksFlagNoCrowdThatMovesBetweenRegions P8 fast/meter/reception.cpp "label.is_whole ? Duration{}" "true ? Duration{}")
 mutant(clock_classes_mix AnUnsureClockThinsOnlyItsOwnSmallCounts P8 fast/meter/reception.cpp "std::min(label.clock_class, ClockClass::kLost)"

@@ -108,7 +108,7 @@ std::optional<MapFlags::Owed> MapFlags::owed(const bench::Attack& attack, std::s
     has_any_core = has_any_core || has_core(region, attack.begin, last);
     is_cut = is_cut || atlas_.is_cut(region, home, attack.begin - kLastFlag, last);
   }
-  if (!seen.must_be_flagged() || !(is_direct || (has_any_core && !is_cut))) {
+  if (!seen.must_be_flagged() || (!is_direct && (is_cut || !has_any_core))) {
     return std::nullopt;
   }
   Duration longer = 5 * (scenario_->network.delay + scenario_->network.jitter);
@@ -233,7 +233,7 @@ bench::Scenario draw_map_scenario(std::uint64_t seed) {
                                  : bench::LongPath{});
   }
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    ++scenario.regions[witness % regions].witnesses;
+    ++scenario.regions[witness < regions ? witness : 0].witnesses;
   }
   for (const double strength : {0.9, 0.9, 1.15, 2.0, 4.0}) {
     bench::FloodSpec flood{.at = dice.between(0ms, 200ms), .times_threshold = strength};

@@ -38,7 +38,7 @@ class MapRig {
     cluster_.variables = {{.keys = 100'000}};
     for (std::uint16_t ingress = 0; ingress < kIngresses; ++ingress) {
       cluster_.replicas.push_back({.region = kNames.at(ingress / kInRegion)});
-      phases_.push_back(kStep * (random() % (10ms / kStep)));
+      phases_.emplace_back(kStep * (random() % (10ms / kStep)));
     }
     for (const std::uint8_t region : kRegionOfMeter) {
       cluster_.aggregators.push_back({.region = kNames.at(region)});

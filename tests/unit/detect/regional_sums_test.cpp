@@ -79,12 +79,14 @@ TEST(RegionalSums, AFullTallyPassesSignalsOnAndCountsNoneOfThemAgain) {
   EXPECT_EQ(tally.hear({.slice = {300, records}, .heading = heading, .region_share = 1}, 0, out.data()), kKeys);
   EXPECT_TRUE(tally.take_strain().is_full);
   out.clear();
+  std::vector<std::uint16_t> ingresses;
   for (const Key key : keys_from(0, kKeys)) {
-    tally.learn(heading, {.key = key, .bins = {{{1024, 1}}}}, out);
+    tally.learn(heading, std::array{RegionalSum{key, 0, {{{1024, 1}}}}}, out, ingresses);
   }
   EXPECT_TRUE(out.empty());
   // Other regions have room of their own.
-  tally.learn({.region = 1, .first_bin = 300}, {.key = Key{kKeys - 1}, .bins = {{{1024, 1}}}}, out);
+  tally.learn({.region = 1, .first_bin = 300}, std::array{RegionalSum{Key{kKeys - 1}, 0, {{{1024, 1}}}}}, out,
+              ingresses);
   EXPECT_EQ(out.size(), DatedCounts::kBytes);
 }
 

@@ -191,7 +191,7 @@ void Exchange::send(std::span<const Reception::Review> own, Tally::Strain strain
     strain_until_ = now + kStrainStated;
   }
   const double hidden = naming_->hidden(now);
-  for (RegionId region = 0; region < own.size(); ++region) {
+  for (RegionId region = 0; region < map_->size(); ++region) {
     const Reception::Review& review = own[region];
     if (review.heard() == 0) {
       continue;

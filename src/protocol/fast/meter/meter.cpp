@@ -88,7 +88,9 @@ class RateMeter::State final : public SignalSink {
         sector.keep_tally();
       }
     }
-    surveys_.resize(options_.survey ? (exchange_ ? map.size() : 1) : 0);
+    if (options_.survey) {
+      surveys_.resize(exchange_ ? map.size() : 1);
+    }
     reporter_.set_tuning(cluster.tuning);
     take_table(kLongAgo);
   }
@@ -230,7 +232,7 @@ class RateMeter::State final : public SignalSink {
       return surveys_.empty() ? std::nullopt : surveys_.front().turn(now);
     }
     bool has_ended = false;
-    for (RegionId region = 0; region < surveys_.size(); ++region) {
+    for (RegionId region = 0; !surveys_.empty() && region < reception_->map().size(); ++region) {
       std::optional<RateSurvey> survey = surveys_[region].turn(now);
       has_ended = survey.has_value();
       if (survey && survey->all_keys != Rate{}) {

@@ -26,7 +26,7 @@ class RegionMap {
   /// The cluster must outlive it.
   RegionMap(const Cluster& cluster, RegionId own) : cluster_(&cluster), own_(own) {
     const Places places(cluster);
-    for (RegionId region = 0; region < places.regions(); ++region) {
+    for (RegionId region = 0; regions_.size() < places.regions(); ++region) {
       regions_.push_back({digest_of_region(places.name_of(region)), places.round_trip(region, own) / 2});
     }
     follow();
@@ -42,14 +42,15 @@ class RegionMap {
       region.members.count = 0;
       region.members.named.clear();
     }
-    for (std::uint16_t index = 0; index < replicas.size(); ++index) {
-      if (!replicas[index].retired) {
+    for (std::uint16_t index = 0; const NodeSpec& replica : replicas) {
+      if (!replica.retired) {
         regions_[homes_[index]].members.add(index);
       }
+      ++index;
     }
   }
 
-  [[nodiscard]] std::size_t size() const { return regions_.size(); }
+  [[nodiscard]] RegionId size() const { return static_cast<RegionId>(regions_.size()); }
   [[nodiscard]] RegionId own() const { return own_; }
   [[nodiscard]] const Region& operator[](std::size_t region) const { return regions_.at(region); }
   [[nodiscard]] std::optional<RegionId> find(std::uint32_t digest) const {

@@ -103,13 +103,11 @@ void Sector::take(const Intake& intake, Time now) {
     }
   }
   for (const Intake::Import& import : intake.imports()) {
+    sums_.clear();
+    std::ranges::copy_if(intake.sums_of(import), std::back_inserter(sums_),
+                         [this](const RegionalSum& sum) { return division_.sector_of(sum.key) == nth_; });
     batch_.clear();
-    for (const RegionalSum& sum : intake.sums_of(import)) {
-      if (division_.sector_of(sum.key) == nth_) {
-        tally_->learn(import.piece.heading, sum, batch_);
-        ingresses_.resize(batch_.size() / DatedCounts::kBytes, sum.ingress);
-      }
-    }
+    tally_->learn(import.piece.heading, sums_, batch_, ingresses_);
     add_batch(import.piece, now);
   }
 }

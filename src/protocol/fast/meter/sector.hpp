@@ -111,8 +111,9 @@ class alignas(64) Sector {
   Buffer batch_;
   std::vector<std::uint16_t> ingresses_;
   std::unique_ptr<Tally> tally_;
-  /// Its records of the run in hand, before the tally has seen them.
+  /// Its records of the run in hand and its sums of the import in hand, before the tally has seen them.
   Buffer untallied_;
+  std::vector<RegionalSum> sums_;
   /// In the order of Table::windows.
   std::vector<std::unique_ptr<Lane>> lanes_;
   Gate gate_;

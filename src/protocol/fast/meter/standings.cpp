@@ -147,7 +147,7 @@ Reception::Review Standings::of_world(std::span<const Reception::Review> own, Ti
   clock_errors_.clear();
   Reception::Review world{.skew = own.front().skew};
   std::size_t heard = 0;
-  for (RegionId region = 0; region < own.size(); ++region) {
+  for (RegionId region = 0; region < map_->size(); ++region) {
     const Reception::Review best = best_of(region, own[region], now);
     include(world.health, best.health);
     world.lossy.insert(world.lossy.end(), best.lossy.begin(), best.lossy.end());

@@ -22,6 +22,12 @@ constexpr int kMostRecordsOfSum = 1024;
 /// A page keeps its memory unless it has had this many times too much.
 constexpr std::size_t kSpareRows = 8;
 
+constexpr std::uint32_t kNoRow = UINT32_MAX;
+constexpr unsigned kPositionBits = 20;
+constexpr std::size_t kRowsAhead = 16;
+
+std::uint64_t name_of(std::uint16_t sheet, Key key) { return (std::uint64_t{sheet} << 27U) | raw(key); }
+
 bool is_empty(Amount amount) { return amount.bytes + amount.packets <= 0; }
 
 Amount most_of(Amount one, Amount other) {
@@ -45,8 +51,31 @@ void Tally::Page::reset(std::uint64_t next) {
   number = next;
   sheets.clear();
   rows.clear();
-  sheet_of.erase(sheet_of.begin(), sheet_of.end());
-  row_of.erase(row_of.begin(), row_of.end());
+  sheet_of.clear();
+  std::ranges::fill(slots, 0);
+}
+
+std::uint64_t& Tally::Page::slot_of(std::uint64_t name) {
+  std::size_t at = first_slot(name);
+  while (slots[at] != 0 && slots[at] >> kPositionBits != name) {
+    at = (at + 1) & (slots.size() - 1);
+  }
+  return slots[at];
+}
+
+void Tally::Page::grow() {
+  rows.reserve(slots.size());
+  for (const std::uint64_t slot : std::exchange(slots, std::vector<std::uint64_t>(2 * slots.size()))) {
+    if (slot != 0) {
+      slot_of(slot >> kPositionBits) = slot;
+    }
+  }
+}
+
+void Tally::Place::anticipate(Key key) const {
+  if (page != nullptr) {
+    __builtin_prefetch(&page->slots[page->first_slot(name_of(sheet, key))]);
+  }
 }
 
 void Tally::set_table(const Table& table, const SumKeys& sum_keys) {
@@ -108,18 +137,31 @@ Tally::Place Tally::open_for(const Piece& piece, std::uint64_t first_bin) {
   return place;
 }
 
-Tally::Row* Tally::row_of(Place place, Key key, std::size_t most_rows) {
+std::uint32_t Tally::row_of(Place place, Key key, std::size_t most_rows) {
+  if (place.page == nullptr) [[unlikely]] {
+    return kNoRow;
+  }
   Page& page = *place.page;
-  if (page.rows.size() >= most_rows || page.sheets[place.sheet].is_closed) [[unlikely]] {
-    const auto found = page.row_of.find(place.name_of(key));
-    strain_.is_full = strain_.is_full || found == page.row_of.end();
-    return found != page.row_of.end() ? &page.rows[found->second] : nullptr;
+  if (2 * page.rows.size() >= page.slots.size()) [[unlikely]] {
+    page.grow();
   }
-  const auto [found, is_new] = page.row_of.try_emplace(place.name_of(key), page.rows.size());
-  if (is_new) {
-    page.rows.push_back({.key = raw(key), .is_heavy = shown_.contains(key) ? 1U : 0U, .sheet = place.sheet});
+  const std::uint64_t name = name_of(place.sheet, key);
+  std::uint64_t& slot = page.slot_of(name);
+  if (slot == 0) {
+    if (page.rows.size() >= most_rows || page.sheets[place.sheet].is_closed) [[unlikely]] {
+      strain_.is_full = true;
+      return kNoRow;
+    }
+    Row& row = page.rows.emplace_back();
+    row.key = raw(key);
+    row.is_heavy = !shown_.empty() && shown_.contains(key) ? 1 : 0;
+    row.sheet = place.sheet;
+    slot = (name << kPositionBits) | page.rows.size();
+    __builtin_prefetch(&row + std::min(kRowsAhead, page.rows.capacity() - page.rows.size()), 1);
   }
-  return &page.rows[found->second];
+  const std::uint32_t position = (slot % (1U << kPositionBits)) - 1;
+  __builtin_prefetch(&page.rows[position], 1);
+  return position;
 }
 
 Tally::Row* Tally::find(const Waiting& waiting) {
@@ -127,7 +169,8 @@ Tally::Row* Tally::find(const Waiting& waiting) {
   return page.number == waiting.page ? &page.rows[waiting.row] : nullptr;
 }
 
-bool Tally::add(Place place, Key key, BinSums& bins, Scale weight, bool is_whole, std::uint16_t ingress) {
+bool Tally::add(Place place, std::uint32_t position, BinSums& bins, Scale weight, bool is_whole,
+                std::uint16_t ingress) {
   const Amount all = sum_of(bins);
   if (is_empty(all)) {
     return true;
@@ -137,11 +180,11 @@ bool Tally::add(Place place, Key key, BinSums& bins, Scale weight, bool is_whole
     return false;
   }
   Sheet& sheet = place.page->sheets[place.sheet];
-  Row* const row = row_of(place, key, most_rows_);
-  if (row == nullptr) [[unlikely]] {
+  if (position == kNoRow) [[unlikely]] {
     sheet.is_closed = true;
     return true;
   }
+  Row* const row = &place.page->rows[position];
   bool is_news = true;
   float fullest = 0;
   for (std::size_t bin = 0; bin < kBinsInSlice; ++bin) {
@@ -161,7 +204,7 @@ bool Tally::add(Place place, Key key, BinSums& bins, Scale weight, bool is_whole
   draw_ += 0x9E37'79B9U;
   row->ingress = static_cast<float>(draw_) * 0x1p-32F * row->growth <= gain ? ingress : row->ingress;
   if (row->is_heavy != 0 || fullest > sheet.heavy) {
-    const Waiting waiting{place.page->number, static_cast<std::uint32_t>(row - place.page->rows.data())};
+    const Waiting waiting{place.page->number, position};
     row->is_heavy = 1;
     if (row->sweeps == 0) {
       row->sweeps = 1;
@@ -185,9 +228,16 @@ std::size_t Tally::hear(const Piece& piece, std::uint16_t ingress, std::uint8_t*
   const std::size_t skipped = has_interval ? 0 : piece.heading.first_bin % kBinsInSlice;
   const Place early = open_for(piece, piece.heading.first_bin - skipped);
   const Place late = skipped == 0 ? early : open_for(piece, piece.heading.first_bin - skipped + kBinsInSlice);
-  for (std::size_t index = 0; early.page != nullptr && late.page != nullptr && index < slice.size(); ++index) {
-    early.page->row_of.prefetch(early.name_of(slice[index].key()));
-    late.page->row_of.prefetch(late.name_of(slice[index].key()));
+  for (std::size_t index = 0; index < slice.size(); ++index) {
+    early.anticipate(slice[index].key());
+    late.anticipate(slice[index].key());
+  }
+  positions_.resize(2 * slice.size());
+  for (std::size_t index = 0; index < slice.size(); ++index) {
+    const DatedCounts record = slice[index];
+    const std::uint32_t early_parts = std::array{DatedCounts::kParts, record.first_two(), record.first()}[skipped];
+    positions_[2 * index] = early_parts > 0 ? row_of(early, record.key(), most_rows_) : kNoRow;
+    positions_[(2 * index) + 1] = early_parts < DatedCounts::kParts ? row_of(late, record.key(), most_rows_) : kNoRow;
   }
   std::size_t count = 0;
   const auto put = [&](DatedCounts record) {
@@ -206,8 +256,8 @@ std::size_t Tally::hear(const Piece& piece, std::uint16_t ingress, std::uint8_t*
     for (std::size_t bin = 0; bin < kBinsInSlice; ++bin) {
       part_of(bin).add(amount, shares[bin]);
     }
-    const bool is_early_news = add(early, record.key(), parts[0], weight, is_whole, ingress);
-    if (add(late, record.key(), parts[1], weight, is_whole, ingress) && is_early_news) [[likely]] {
+    const bool is_early_news = add(early, positions_[2 * index], parts[0], weight, is_whole, ingress);
+    if (add(late, positions_[(2 * index) + 1], parts[1], weight, is_whole, ingress) && is_early_news) [[likely]] {
       put(record);
       continue;
     }
@@ -220,16 +270,26 @@ std::size_t Tally::hear(const Piece& piece, std::uint16_t ingress, std::uint8_t*
   return count;
 }
 
-void Tally::learn(const Heading& heading, const RegionalSum& sum, Buffer& out) {
-  const Place place = open(heading);
-  Row* const row = place.page != nullptr ? row_of(place, sum.key, 2 * most_rows_) : nullptr;
-  if (row == nullptr) {
-    return;
+void Tally::learn(const Heading& heading, std::span<const RegionalSum> sums, Buffer& out,
+                  std::vector<std::uint16_t>& ingresses) {
+  const Place place = sums.empty() ? Place{} : open(heading);
+  std::ranges::for_each(sums, [place](const RegionalSum& sum) { place.anticipate(sum.key); });
+  positions_.resize(sums.size());
+  std::ranges::transform(sums, positions_.begin(),
+                         [&](const RegionalSum& sum) { return row_of(place, sum.key, 2 * most_rows_); });
+  for (std::size_t index = 0; place.page != nullptr && index < sums.size(); ++index) {
+    if (positions_[index] != kNoRow) {
+      learn(place.page->rows[positions_[index]], sums[index], heading.interval_bins > 0 ? 1 : kBinsInSlice, out);
+      ingresses.resize(out.size() / DatedCounts::kBytes, sums[index].ingress);
+    }
   }
+}
+
+void Tally::learn(Row& row, const RegionalSum& sum, std::size_t bins, Buffer& out) const {
   const Scale weight = weight_of(sum.key);
-  for (std::size_t bin = 0; bin < (heading.interval_bins > 0 ? 1 : kBinsInSlice); ++bin) {
+  for (std::size_t bin = 0; bin < bins; ++bin) {
     const Amount whole = sum.bins[bin];
-    Amount counted = most_of(row->heard[bin], row->told[bin]);
+    Amount counted = most_of(row.heard[bin], row.told[bin]);
     for (int nth = 0; nth < kMostRecordsOfSum; ++nth) {
       const Amount gain = beyond(whole, counted);
       // What rounding has left behind is no new entry.
@@ -240,8 +300,8 @@ void Tally::learn(const Heading& heading, const RegionalSum& sum, Buffer& out) {
       }
       Writer{out}(record.word());
       counted.add(Amount::of(record), 1);
-      row->told[bin] = counted;
-      row->is_told = 1;
+      row.told[bin] = counted;
+      row.is_told = 1;
     }
   }
 }
@@ -253,7 +313,7 @@ void Tally::sweep() {
       row->is_due = 1;
       due_.push_back(waiting);
     }
-    return row == nullptr || --row->sweeps == 0;
+    return row == nullptr || row->sweeps-- == 1;
   });
 }
 

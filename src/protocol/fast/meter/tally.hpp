@@ -56,8 +56,9 @@ class Tally {
   /// Adds a signal's records. Writes to `out` what the cells lack of them, and counts that: up to kBinsInSlice for
   /// each.
   std::size_t hear(const Piece& piece, std::uint16_t ingress, std::uint8_t* out);
-  /// Takes another meter's sum, and appends to `out` the records that the cells lack of it.
-  void learn(const Heading& heading, const RegionalSum& sum, Buffer& out);
+  /// Takes another meter's sums. Appends to `out` the records that the cells lack of them, and an ingress for each.
+  void learn(const Heading& heading, std::span<const RegionalSum> sums, Buffer& out,
+             std::vector<std::uint16_t>& ingresses);
 
   /// Replaces outgoing() with up to `most` of the sums that are due, the largest first. Those of a flood that
   /// `is_known` go last.
@@ -106,17 +107,23 @@ class Tally {
     std::vector<Sheet> sheets;
     std::vector<Row> rows;
     absl::flat_hash_map<Heading, std::uint16_t> sheet_of;
-    /// By sheet and key.
-    absl::flat_hash_map<std::uint64_t, std::uint32_t> row_of;
+    /// A table of the rows, at most half full. A slot has a name_of() above the row's position plus one, or is zero.
+    std::vector<std::uint64_t> slots = std::vector<std::uint64_t>(2);
 
     void reset(std::uint64_t next);
+    [[nodiscard]] std::size_t first_slot(std::uint64_t name) const {
+      return ((name * 0x9E37'79B9'7F4A'7C15U) >> 32U) & (slots.size() - 1);
+    }
+    /// The name's, or else the free one that it would get.
+    std::uint64_t& slot_of(std::uint64_t name);
+    void grow();
   };
   /// Where the rows of a heading are. The page is null if there is no room for it.
   struct Place {
     Page* page = nullptr;
     std::uint16_t sheet = 0;
 
-    [[nodiscard]] std::uint64_t name_of(Key key) const { return (std::uint64_t{sheet} << 32U) | raw(key); }
+    void anticipate(Key key) const;
   };
   struct Waiting {
     std::uint64_t page = 0;
@@ -129,12 +136,14 @@ class Tally {
 
   Place open(const Heading& heading);
   Place open_for(const Piece& piece, std::uint64_t first_bin);
-  /// Null if it has none, and can get none.
-  Row* row_of(Place place, Key key, std::size_t most_rows);
+  /// Its position, or kNoRow if it has none and can get none. It asks for the row's memory.
+  std::uint32_t row_of(Place place, Key key, std::size_t most_rows);
   /// Null once its page has gone.
   Row* find(const Waiting& waiting);
   /// Adds the bins, and leaves in them what the cells lack. True if that is all of them.
-  bool add(Place place, Key key, BinSums& bins, Scale weight, bool is_whole, std::uint16_t ingress);
+  bool add(Place place, std::uint32_t position, BinSums& bins, Scale weight, bool is_whole, std::uint16_t ingress);
+  /// Appends what the cells lack of the sum.
+  void learn(Row& row, const RegionalSum& sum, std::size_t bins, Buffer& out) const;
   void sweep();
   /// Puts the `most` that should go now last in `due_`.
   void rank(std::size_t most, absl::FunctionRef<bool(Key)> is_known, Time now);
@@ -152,6 +161,8 @@ class Tally {
   std::vector<Waiting> due_;
   std::vector<Waiting> unswept_;
   std::vector<Outgoing> outgoing_;
+  /// Of the records or sums in hand. Finding all before using any lets their cache misses overlap.
+  std::vector<std::uint32_t> positions_;
   Strain strain_;
   std::uint32_t draw_ = 0;
 };
