@@ -221,6 +221,9 @@ TEST_P(RegionalSumsRules, EachSideOfACutFlagsWhatEntersItAndSaysWhichRegionsItLa
   demand(rig.meters[0].coverage.health.lacked == 0b100 && rig.meters[kEastMeter].coverage.health.lacked == 0b011 &&
              rig.meters[0].coverage.health.silent.count == MapRig::kInRegion,
          "the regions are not named", "P9");
+  NodeStatus status{.ready = true};
+  rig.meters[kEastMeter].detector->add_status(status, rig.now, {.regions = {"west", "middle", "east"}});
+  EXPECT_TRUE(status.problems.at(0).ends_with("Nothing at all is heard from west, middle."));
   // A region that is lacked keeps no alert alive.
   EXPECT_EQ(rig.meters[0].ended.size(), 1);
 }
@@ -248,6 +251,7 @@ TEST_P(RegionalSumsRules, AnAlertLastsAsLongAsItsFarFloodAndDescribesIt) {
     ASSERT_EQ(meter.ended.size(), 1);
     const Alert& alert = meter.ended.front();
     EXPECT_NEAR(alert.peak.bits_per_s, 2 * kLimit, 0.02 * kLimit);
+    EXPECT_EQ(alert.regions, 0b101);
     ASSERT_EQ(alert.ingresses.size(), 3);
     for (const auto [replica, share] : alert.ingresses) {
       EXPECT_NEAR(share, replica == 1 ? 0.25 : 0.375, 0.06) << replica;

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "detector/alerts/region_names.hpp"
 #include "detector/inputs/target_counter.hpp"
 
 namespace tallycast::act {
@@ -107,7 +108,8 @@ std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest
   return alert.key ? table.prefix_of(*alert.key) : std::nullopt;
 }
 
-AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {
+AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names,
+                     std::span<const std::string> regions) {
   const std::optional<ingest::Prefix> prefix = prefix_of(alert, table);
   const detect::Alert::OfTarget* const target = alert.of_target.get();
   AlertJson ingresses = AlertJson::array();
@@ -118,23 +120,27 @@ AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& tabl
                          {"share", to_thousandths(ingress.share)}});
   }
   using Milliseconds = std::chrono::duration<double, std::milli>;
-  return {{"id", alert.id},
-          {"prefix", prefix ? AlertJson(prefix->to_string()) : AlertJson()},
-          {"rule", alert.rule},
-          {"sum", alert.is_sum()},
-          {"host", target != nullptr && target->is_host},
-          {"match", target != nullptr && !target->match.empty() ? AlertJson(target->match) : AlertJson()},
-          {"active", alert.active()},
-          {"rate", rate_json(alert.rate)},
-          {"peak", rate_json(alert.peak)},
-          {"limit", limit_json(alert.limit)},
-          {"started", wall_time(alert.started)},
-          {"ended", alert.ended ? AlertJson(wall_time(*alert.ended)) : AlertJson()},
-          {"fresh", alert.fresh},
-          {"age_ms", alert.age ? AlertJson(to_thousandths(Milliseconds(*alert.age).count())) : AlertJson()},
-          {"ingresses", std::move(ingresses)},
-          {"victims", AlertJson::array()},
-          {"kinds", AlertJson::array()}};
+  AlertJson json = {{"id", alert.id},
+                    {"prefix", prefix ? AlertJson(prefix->to_string()) : AlertJson()},
+                    {"rule", alert.rule},
+                    {"sum", alert.is_sum()},
+                    {"host", target != nullptr && target->is_host},
+                    {"match", target != nullptr && !target->match.empty() ? AlertJson(target->match) : AlertJson()},
+                    {"active", alert.active()},
+                    {"rate", rate_json(alert.rate)},
+                    {"peak", rate_json(alert.peak)},
+                    {"limit", limit_json(alert.limit)},
+                    {"started", wall_time(alert.started)},
+                    {"ended", alert.ended ? AlertJson(wall_time(*alert.ended)) : AlertJson()},
+                    {"fresh", alert.fresh},
+                    {"age_ms", alert.age ? AlertJson(to_thousandths(Milliseconds(*alert.age).count())) : AlertJson()},
+                    {"ingresses", std::move(ingresses)},
+                    {"victims", AlertJson::array()},
+                    {"kinds", AlertJson::array()}};
+  if (regions.size() > 1) {
+    json["regions"] = detect::names_of_regions(alert.regions, regions);
+  }
+  return json;
 }
 
 std::string wall_time(Time time) {

@@ -14,9 +14,10 @@ namespace tallycast::act {
 
 /// What is attacked. Empty for a sum, and for a key that the table lacks.
 std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table);
-/// `names` are the ingresses', by replica id. It may be shorter, and a name may be empty.
+/// `names` are the ingresses', by replica id. It may be shorter, and a name may be empty. Given the names of several
+/// `regions`, it says which the flood enters by.
 nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table,
-                                  std::span<const std::string> names = {});
+                                  std::span<const std::string> names = {}, std::span<const std::string> regions = {});
 /// The fields "victims" and "kinds", which alert_json() leaves empty.
 nlohmann::ordered_json findings_json(const Findings& findings);
 nlohmann::ordered_json kind_json(const TrafficKind& kind);

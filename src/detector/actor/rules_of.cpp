@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "detector/actor/alert_json.hpp"
+#include "detector/alerts/region_names.hpp"
 
 namespace tallycast::act {
 
@@ -16,8 +17,8 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
           [settings](const ingest::Prefix& prefix, const Handling& handling) {
             return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table, handling);
           },
-          [settings, names](const Verdict& verdict) {
-            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
+          [settings, names, regions = detect::names_of_regions(settings->cluster)](const Verdict& verdict) {
+            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names, regions);
             json.update(findings_json(*verdict.flood.findings));
             return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
           },

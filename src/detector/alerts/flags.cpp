@@ -46,6 +46,7 @@ void describe(Alert& alert, std::uint64_t id, const RatePeak& peak, const RateRe
   alert.fresh = report.fresh;
   alert.age = report.age;
   alert.ingresses = peak.ingresses;
+  alert.regions = peak.regions;
   alert.name = peak.name;
   alert.metered.last_over = peak.at;
   alert.metered.interval = peak.interval;

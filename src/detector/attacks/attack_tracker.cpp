@@ -326,6 +326,7 @@ void AttackTracker::take(const detect::Alert& alert) {
   attack.alert.rule = alert.rule;
   attack.alert.limit = alert.limit;
   attack.alert.ingresses = alert.ingresses;
+  attack.alert.regions = alert.regions;
   attack.alert.ended = alert.ended;
   attack.alert.last_over = alert.last_over;
   if (alert.ended && attack.inquiry) {

@@ -331,7 +331,7 @@ void Judge::end_round() {
     // In a crowd, a list has at most one of a subject's turns, and list() has noted that.
     if (Listing::Listed& listed = listing_.at(subject); watches_all() && !suspect.by_ingress.empty()) {
       Listing::add_ingresses(listed, suspect.top_ingresses(), suspect.level);
-      listed.peak.regions |= suspect.regions(*map_);
+      listed.peak.regions |= is_telling(suspect, window) ? suspect.regions(*map_) : 0;
       if (listed.carriers.empty() || is_telling(suspect, window)) {
         listed.carriers = listed.peak.ingresses;
       }
