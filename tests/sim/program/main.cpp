@@ -45,7 +45,10 @@ Report run_file(const Options& options) {
   scenario.length = options.seconds ? bench::from_seconds(*options.seconds) : scenario.length;
   scenario.cluster.prefixes = options.prefixes.value_or(scenario.cluster.prefixes);
   scenario.cluster.topics = std::min(scenario.cluster.topics, scenario.cluster.prefixes);
-  scenario.traffic.prefixes_per_tick = options.prefixes_per_tick.value_or(scenario.traffic.prefixes_per_tick);
+  if (bench::TrafficShape& traffic = scenario.traffic; options.prefixes_per_tick) {
+    traffic.total_gbps *= *options.prefixes_per_tick / traffic.prefixes_per_tick;
+    traffic.prefixes_per_tick = *options.prefixes_per_tick;
+  }
   scale(scenario, options.scale);
   return run_scenario(scenario, options.telling);
 }
@@ -100,7 +103,7 @@ int main(int argc, char** argv) try {
   app.add_option("--prefixes", options.prefixes, "Instead of the scenario's prefixes, to save memory")
       ->needs(scenario)
       ->check(CLI::Range(1000U, tallycast::kMaxKeys));
-  app.add_option("--prefixes-per-tick", options.prefixes_per_tick, "Instead of the scenario's, to save time")
+  app.add_option("--prefixes-per-tick", options.prefixes_per_tick, "Thin the traffic to this, to save time")
       ->needs(scenario)
       ->check(CLI::Range(1.0, 1e6));
   app.add_option("--scale", options.scale, "Multiply the scenario's replicas, its traffic and its floods' ingresses")
