@@ -128,9 +128,26 @@ groups:
         annotations:
           summary: The node at {{ $labels.instance }} is down or has not caught up.
 
-      # One scrape can fall in a few stale milliseconds, so this looks at many.
+      # Each region's aggregators listen for all the others.
+      - alert: TallycastRegionUnheard
+        expr: count by (to) (max by (region, to) (tallycast_region_heard) == 0)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            The core of {{ $labels.to }} is not heard in {{ $value }} of the regions. `tallycast status` says whether
+            it is lost or cut off.
+
+      - alert: TallycastClockUnsynchronised
+        expr: count by (region) (tallycast_clock_unsynchronised == 1)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: In {{ $labels.region }}, {{ $value }} of the nodes cannot go by their hosts' clocks.
+
+      # One scrape can fall in a few stale milliseconds, so this looks at many. Distance alone does not count.
       - alert: TallycastStale
-        expr: avg_over_time(tallycast_fresh[5m]) < 0.5
+        expr: avg_over_time(tallycast_fresh[5m]) < 0.5 unless avg_over_time(tallycast_current[5m]) >= 0.5
         labels: {severity: ticket}
         annotations:
           summary: Replica {{ $labels.id }} gives mostly stale answers.

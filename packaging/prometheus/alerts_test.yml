@@ -215,3 +215,29 @@ tests:
                 Because of no_switch, 1 of the nodes are not sure to flag a flood at any rate. `tallycast status` says
                 what to do.
       - {eval_time: 3m, alertname: TallycastBlind}
+
+  # A far replica's answers are always stale, and one deaf aggregator is no cut.
+  - interval: 1m
+    input_series:
+      - {series: 'tallycast_fresh{role="replica",id="0",region="asia"}', values: 0x10}
+      - {series: 'tallycast_current{role="replica",id="0",region="asia"}', values: 1x10}
+      - {series: 'tallycast_clock_unsynchronised{role="replica",id="0",region="asia"}', values: 1x10}
+      - {series: 'tallycast_region_heard{role="aggregator",id="0",region="europe",to="asia"}', values: 0x10}
+      - {series: 'tallycast_region_heard{role="aggregator",id="1",region="europe",to="asia"}', values: 1x4 0x5}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: TallycastStale}
+      - {eval_time: 4m, alertname: TallycastRegionUnheard}
+      - eval_time: 10m
+        alertname: TallycastRegionUnheard
+        exp_alerts:
+          - exp_labels: {severity: page, to: asia}
+            exp_annotations:
+              summary: >-
+                The core of asia is not heard in 1 of the regions. `tallycast status` says whether it is lost or cut
+                off.
+      - eval_time: 10m
+        alertname: TallycastClockUnsynchronised
+        exp_alerts:
+          - exp_labels: {severity: ticket, region: asia}
+            exp_annotations:
+              summary: In asia, 1 of the nodes cannot go by their hosts' clocks.

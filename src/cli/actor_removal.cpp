@@ -6,8 +6,10 @@
 #include <chrono>
 #include <memory>
 
+#include "detector/config/distance.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/node/apply/apply_api.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -30,6 +32,29 @@ std::vector<std::uint16_t> actors_of(const service::Settings& settings, std::str
   return {};
 }
 
+/// Nodes take another map only as they restart, and the default actors follow from the map. An unban waits for every
+/// actor, so all nodes must agree on who those are meanwhile.
+void require_same_actors(const service::Settings& files, const Cluster& running,
+                         const std::vector<std::uint16_t>& actors) {
+  Cluster meanwhile = files.cluster;
+  for (const Role role : {Role::kWitness, Role::kReplica}) {
+    std::vector<NodeSpec>& nodes = nodes_of(meanwhile, role);
+    for (std::size_t id = 0; id < nodes.size(); ++id) {
+      const bool is_new = id >= running.nodes(role).size();
+      nodes[id].region = is_new ? nodes[id].region : running.nodes(role)[id].region;
+      nodes[id].retired = nodes[id].retired || (is_new && !service::has_region(running, nodes[id].region));
+    }
+  }
+  const auto origin = service::RulesFile::Origin::kApplied;
+  if (!actors.empty() &&
+      service::RulesFile::parse(files, files.as_revision().rules(), origin).actions.actors_in(meanwhile) != actors) {
+    throw Error(
+        fmt::format("with these regions, nodes would choose other actors as they restart. Name them under "
+                    "[actions] in {}, as in `actors = [{}]`",
+                    files.rules_file.string(), fmt::join(actors, ", ")));
+  }
+}
+
 }  // namespace
 
 ActorRemoval::ActorRemoval(const service::Settings& files, const service::Revision& before,
@@ -40,10 +65,11 @@ ActorRemoval::ActorRemoval(const service::Settings& files, const service::Revisi
   const service::Settings old = settings_under(files, before);
   cluster_ = old.cluster;
   std::vector<std::uint16_t> actors = actors_of(old, before.rules());
+  const std::vector<std::uint16_t> staying = actors_of(files, files.as_revision().rules());
+  require_same_actors(files, cluster_, staying);
   for (const std::string& name : down) {
     std::erase(actors, service::NodeName::find(cluster_, Role::kReplica, name).id);
   }
-  const std::vector<std::uint16_t> staying = actors_of(files, files.as_revision().rules());
   std::vector<service::NodeName> asked;
   for (const std::uint16_t id : actors) {
     const service::NodeName actor{Role::kReplica, id};

@@ -7,6 +7,7 @@
 #include <array>
 #include <cmath>
 #include <utility>
+#include "cli/region_text.hpp"
 #include "cli/text_output.hpp"
 #include "detector/alerts/rules.hpp"
 #include "detector/attacks/attack_entry.hpp"
@@ -101,6 +102,9 @@ std::string report_on(const Json& attack) {
             {"Limit", fmt::format("{} ({})", describe_rate(attack.at("limit")), attack.value("rule", ""))}};
   add_rows(rows, "Victims", attack.at("victims"), [](const Json& it) { return it.value("address", ""); });
   add_rows(rows, "Traffic", attack.at("kinds"), describe_kind);
+  if (const std::string regions = describe_regions(attack); !regions.empty()) {
+    rows.push_back({"Regions", regions});
+  }
   add_rows(rows, "Ingresses", attack.at("ingresses"), name_of_ingress);
   add_rows(rows, "Lacks samples of", attack.value(service::kMissing, Json::array()), name_of_ingress);
   add_rows(rows, "Actions", attack.at("actions"), describe_action);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "detector/config/distance.hpp"
 #include "detector/node/prefix_api.hpp"
 
 namespace tallycast::cli {
@@ -13,7 +14,11 @@ namespace {
 using service::Settings;
 
 constexpr auto kChangeLimit = std::chrono::seconds(60);
-constexpr int kInTouchMs = 1000;
+constexpr auto kInTouch = std::chrono::seconds(1);
+/// It reads and changes several cells, and calls on all nodes a few times.
+constexpr int kTripsInChange = 100;
+/// Prefixes are saved and fetched a piece at a time.
+constexpr std::size_t kBytesInTrip = 8192;
 /// The exit status when a change may or may not have been made.
 constexpr int kOutcomeUnknown = 3;
 
@@ -28,11 +33,13 @@ std::vector<service::NodeName> running_followers(const Settings& settings) {
     latest = std::max(latest, service::generation_of(answer));
   }
   // One that is cut off stays ready, but can prove nothing recent.
+  const auto in_touch_ms =
+      (kInTouch + (2 * service::longest_round_trip(settings.cluster))) / std::chrono::milliseconds(1);
   std::vector<std::size_t> order(nodes.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_partition(order, [&](std::size_t i) {
     const service::Json age = answers[i].body.value("age_ms", service::Json());
-    return age.is_number() && age < kInTouchMs;
+    return age.is_number() && age < in_touch_ms;
   });
   std::vector<service::NodeName> running;
   for (const bool ready : {true, false}) {
@@ -55,6 +62,7 @@ service::Answer send_change(const Settings& settings, std::span<const service::N
   const Time counted_from = Clock::now() + std::chrono::seconds(2);
   call.method = service::Method::kPost;
   call.timeout = kChangeLimit;
+  call.trips = kTripsInChange + static_cast<int>(call.body.size() / kBytesInTrip);
   service::Answer answer{.body = {{"error",
                                    "no replica of this cluster is running with these variables and shards and this "
                                    "counters_start; see `tallycast status`"}}};

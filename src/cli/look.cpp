@@ -6,14 +6,17 @@
 #include <absl/strings/numbers.h>
 
 #include <iostream>
+#include <set>
 #include <thread>
 
 #include "cli/attack_text.hpp"
 #include "cli/exporters.hpp"
+#include "cli/region_text.hpp"
 #include "cli/running.hpp"
 #include "cli/text_output.hpp"
 #include "detector/attacks/attack_search.hpp"
 #include "detector/attacks/attacks_api.hpp"
+#include "detector/config/distance.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/http/unparsed_answer.hpp"
 #include "detector/node/reports/health.hpp"
@@ -36,6 +39,8 @@ constexpr auto kActorsLimit = std::chrono::seconds(20);
 
 /// What weakens one replica often weakens all of a large cluster.
 constexpr unsigned kMostDoubtfulAnswers = 8;
+/// Of a cluster with regions.
+constexpr std::size_t kMostListedNodes = 40;
 
 enum class Doubt : std::uint8_t {
   kNone,
@@ -49,7 +54,8 @@ enum class Doubt : std::uint8_t {
   kSilent
 };
 
-Doubt doubt_of(const Call& call, const Answer& answer) {
+/// No other replica would do better than `usual_age`.
+Doubt doubt_of(const Call& call, const Answer& answer, std::optional<Duration> usual_age) {
   namespace http = service::http_status;
   switch (answer.status) {
     case 0:
@@ -69,7 +75,9 @@ Doubt doubt_of(const Call& call, const Answer& answer) {
   if (const std::string state = answer.body.value("/detection/state"_json_pointer, "full"); state != "full") {
     return state == "blind" ? Doubt::kBlind : Doubt::kWeakened;
   }
-  return answer.body.value("fresh", true) ? Doubt::kNone : Doubt::kStale;
+  const Json age = answer.body.value("age_ms", Json());
+  const bool is_usual = usual_age && age.is_number() && age <= service::milliseconds_json(usual_age);
+  return answer.body.value("fresh", true) || is_usual ? Doubt::kNone : Doubt::kStale;
 }
 
 class Viewer {
@@ -106,23 +114,34 @@ class Viewer {
     if (const std::optional<NodeName> node = chosen()) {
       return ask_one(*node, call);
     }
-    std::vector<NodeName> replicas = service::names_of(settings_.cluster, Role::kReplica);
+    std::vector<NodeName> replicas =
+        service::nearest_first(service::names_of(cluster(), Role::kReplica), cluster(), nearest_replica(cluster()));
     std::ranges::stable_partition(replicas, [&](NodeName name) { return name.in(settings_.cluster).serves_peers; });
     Answer best{
         0,
         {{"error", fmt::format("no replica answers; see `tallycast status --cluster {}`", options_.cluster.string())}}};
+    const auto doubt = [&, age = service::usual_age(cluster())](const Answer& it) { return doubt_of(call, it, age); };
     unsigned answers = 0;
+    // With an answer in hand, it does not wait for each replica of a region that is cut off.
+    std::optional<std::set<std::string>> reachable;
     for (const NodeName replica : replicas) {
+      const std::string& region = replica.in(cluster()).region;
+      if (best.status != 0 && region != replicas.front().in(cluster()).region) {
+        reachable = reachable ? reachable : reachable_regions(cluster());
+        if (!reachable->contains(region)) {
+          continue;
+        }
+      }
       const Time asked = Clock::now();
       Answer answer = ask_one(replica, call);
       if (patience && answer.ok()) {
         call.timeout = std::min<Duration>(call.timeout, *patience + (2 * (Clock::now() - asked)));
       }
       answers += answer.ok() ? 1 : 0;
-      if (doubt_of(call, answer) < doubt_of(call, best)) {
+      if (doubt(answer) < doubt(best)) {
         best = std::move(answer);
       }
-      if (doubt_of(call, best) == Doubt::kNone || answers == kMostDoubtfulAnswers) {
+      if (doubt(best) == Doubt::kNone || answers == kMostDoubtfulAnswers) {
         break;
       }
     }
@@ -216,6 +235,8 @@ std::string render_histories(const Json& nodes) {
 std::string render_cluster(const Json& answer, const Cluster& cluster) {
   Rows rows{{"NODE", "ADDRESS", "STATE", "DETECTION", "TOTALS"}};
   const std::vector<NodeName> names = service::names_of(cluster);
+  // The lines of the regions and the problems then tell all that is wrong.
+  const bool is_brief = answer.contains("regions") && names.size() > kMostListedNodes;
   for (std::size_t i = 0; i < names.size(); ++i) {
     const Json& node = answer.at("nodes").at(i);
     const bool detects = node.contains("detection");
@@ -223,8 +244,9 @@ std::string render_cluster(const Json& answer, const Cluster& cluster) {
                     detects ? node.at("detection").at("state") : "",
                     node.contains("fresh") ? describe_freshness(node, cluster) : ""});
   }
-  return fmt::format("{}\n{}{}{}", table("<<<<<", rows),
-                     render_histories(answer.at("nodes")) + render_exporters(answer.at("nodes"), cluster) +
+  return fmt::format("{}{}{}{}{}", is_brief ? "" : table("<<<<<", rows) + "\n", render_regions(answer),
+                     render_histories(answer.at("nodes")) +
+                         (is_brief ? "" : render_exporters(answer.at("nodes"), cluster)) +
                          render_time_base(answer.value("time_base", Json::object())),
                      render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
 }
@@ -256,6 +278,7 @@ std::string describe_ingress(const Json& ingresses, const Cluster& cluster) {
 }
 
 std::string render_alerts(const Json& answer, const Cluster& cluster) {
+  constexpr std::ptrdiff_t kRegionsColumn = 6;
   Rows rows{{"PREFIX", "STATE", "STARTED", "PEAK", "LIMIT", "RULE", "LARGEST INGRESS", "VICTIM"}};
   for (const Json& alert : answer.at("alerts")) {
     const std::string state = alert.at("active") == true ? "ACTIVE" : "ended";
@@ -264,8 +287,14 @@ std::string render_alerts(const Json& answer, const Cluster& cluster) {
                     describe_rate(alert.at("peak")), describe_rate(alert.at("limit")),
                     with_limit(alert.at("rule"), alert), describe_ingress(alert.at("ingresses"), cluster),
                     describe_findings(alert)});
+    if (alert.contains("regions")) {
+      rows.back().insert(rows.back().begin() + kRegionsColumn, describe_regions(alert));
+    }
   }
-  const std::string list = rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<<", rows);
+  if (rows.back().size() > rows.front().size()) {
+    rows.front().insert(rows.front().begin() + kRegionsColumn, "ENTERS BY");
+  }
+  const std::string list = rows.size() == 1 ? "No alerts.\n" : table(std::string(rows.front().size(), '<'), rows);
   const Json& detection = answer.at("detection");
   return detection.at("state") == "full"
              ? list
@@ -304,7 +333,7 @@ int status(const LookOptions& options) {
 }
 
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, const FreshnessOptions& freshness) {
-  Call call{.path = "/v1/totals"};
+  Call call{.path = "/v1/totals", .trips = 2};
   for (const std::string& prefix : prefixes) {
     call.query.emplace_back("prefix", prefix);
   }
@@ -315,7 +344,8 @@ int get(const LookOptions& options, const std::vector<std::string>& prefixes, co
 
 int alerts(const LookOptions& options) {
   const Viewer viewer(options);
-  return viewer.show(viewer.ask({.path = "/v1/alerts", .timeout = kAlertsLimit}), render_alerts);
+  return viewer.show(viewer.ask({.path = "/v1/alerts", .timeout = kAlertsLimit, .trips = service::kTripsInFirstCall}),
+                     render_alerts);
 }
 
 int attacks(const LookOptions& options, const AttackOptions& asked) {
@@ -327,7 +357,8 @@ int attacks(const LookOptions& options, const AttackOptions& asked) {
   // A replica may have to ask the actors in two rounds, and then merges their lists.
   const Answer answer = viewer.ask({.path = "/v1/attacks",
                                     .query = {asked.search.begin(), asked.search.end()},
-                                    .timeout = 3 * service::time_to_list(count)},
+                                    .timeout = 3 * service::time_to_list(count),
+                                    .trips = 2 * service::kTripsInFirstCall},
                                    service::time_to_list(0));
   const int status = viewer.show(answer, asked.full ? render_attack_reports : render_attacks);
   std::vector<std::string> failures;
@@ -361,7 +392,10 @@ int limits(const LookOptions& options, const LimitsOptions& asked) {
 
 int bans(const LookOptions& options) {
   const Viewer viewer(options);
-  return viewer.show(viewer.ask({.path = "/v1/bans", .timeout = kAlertsLimit}), render_bans);
+  return viewer.show(
+      viewer.ask(
+          {.path = "/v1/bans", .timeout = kAlertsLimit, .trips = service::kTripsInFirstCall + act::kTripsInList}),
+      render_bans);
 }
 
 int order(const LookOptions& options, const std::string& verb, const OrderOptions& given) {
@@ -375,8 +409,11 @@ int order(const LookOptions& options, const std::string& verb, const OrderOption
   }
   body["reason"] = given.reason;
   body["request"] = service::new_request_id();
-  const Call call{
-      .path = "/v1/" + verb, .method = service::Method::kPost, .body = service::to_text(body), .timeout = kActorsLimit};
+  const Call call{.path = "/v1/" + verb,
+                  .method = service::Method::kPost,
+                  .body = service::to_text(body),
+                  .timeout = kActorsLimit,
+                  .trips = 3 * act::kTripsInOrder};
   return viewer.show(viewer.ask(call), render_order);
 }
 

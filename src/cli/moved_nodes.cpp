@@ -80,7 +80,7 @@ std::vector<NodeName> moved_nodes(const Cluster& applied, const Cluster& listed)
 /// It names every witness, since a revision that turns up later may have them elsewhere.
 Revision moved_revision(const Revision& known, const Cluster& applied, const Cluster& listed,
                         std::span<const NodeName> moved, std::uint64_t unix_s) {
-  service::Places places;
+  service::NodePlaces places;
   for (const NodeName witness : service::names_of(applied, Role::kWitness)) {
     places[witness] = NodePlace::of(witness.in(applied));
   }

@@ -2,8 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
+#include <map>
+#include <thread>
+
+#include "detector/config/distance.hpp"
+#include "detector/http/call_source.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/revisions/calls.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/net/port_probe.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -15,9 +23,49 @@ using service::NodeName;
 constexpr Duration kPromptAnswer = 300ms;
 constexpr Duration kLendLimit = 2s;
 
+constexpr NodeName kNobody{Role::kReplica, kMaxReplicas};
+
+/// The first and the last of each region.
+std::vector<NodeName> envoys_of(const Cluster& cluster) {
+  std::map<std::string, std::vector<NodeName>> ends;
+  for (const NodeName replica : service::names_of(cluster, Role::kReplica)) {
+    if (!replica.in(cluster).http.empty()) {
+      std::vector<NodeName>& own = ends[replica.in(cluster).region];
+      own.resize(std::min<std::size_t>(own.size(), 1));
+      own.push_back(replica);
+    }
+  }
+  std::vector<NodeName> envoys;
+  for (const auto& [region, own] : ends) {
+    envoys.insert(envoys.end(), own.begin(), own.end());
+  }
+  return envoys;
+}
+
+/// In the order in which they accept a connection. None in a cluster with no regions.
+std::vector<NodeName> answering_envoys(const Cluster& cluster, std::size_t enough) {
+  std::vector<NodeName> answering;
+  std::vector<std::pair<NodeName, PortProbe>> probes;
+  for (const NodeName envoy : cluster.paths.empty() ? std::vector<NodeName>() : envoys_of(cluster)) {
+    const std::string& address = envoy.in(cluster).http;
+    probes.emplace_back(envoy, PortProbe(HostPort::parse(address).socket_address(), SOCK_STREAM,
+                                         service::source_of_call(cluster, address)));
+  }
+  const Time deadline = Clock::now() + kPromptAnswer + service::longest_round_trip(cluster);
+  for (; !probes.empty() && answering.size() < enough && Clock::now() < deadline; std::this_thread::sleep_for(1ms)) {
+    for (auto probe = probes.begin(); probe != probes.end();) {
+      const int outcome = probe->second.outcome(0ms);
+      if (outcome == 0) {
+        answering.push_back(probe->first);
+      }
+      probe = outcome == ETIMEDOUT ? probe + 1 : probes.erase(probe);
+    }
+  }
+  return answering;
+}
+
 std::vector<NodeName> few_that_answer(const service::Client& client) {
-  constexpr NodeName kNobody{Role::kReplica, kMaxReplicas};
-  const std::vector<NodeName> few = service::some_others(client.cluster(), kNobody, 0);
+  const std::vector<NodeName> few = service::some_others(client.cluster(), nearest_replica(client.cluster()), 0);
   const std::vector<service::Answer> answers = client.ask_all(few, {.path = "/readyz", .timeout = kPromptAnswer});
   std::vector<NodeName> answering;
   for (std::size_t i = 0; i < few.size(); ++i) {
@@ -29,6 +77,19 @@ std::vector<NodeName> few_that_answer(const service::Client& client) {
 }
 
 }  // namespace
+
+NodeName nearest_replica(const Cluster& cluster) {
+  const std::vector<NodeName> first = answering_envoys(cluster, 1);
+  return first.empty() ? kNobody : first.front();
+}
+
+std::set<std::string> reachable_regions(const Cluster& cluster) {
+  std::set<std::string> regions;
+  for (const NodeName envoy : answering_envoys(cluster, SIZE_MAX)) {
+    regions.insert(envoy.in(cluster).region);
+  }
+  return regions;
+}
 
 service::Settings running_settings(const service::Settings& files, Lenders lenders) try {
   if (!files.detects()) {

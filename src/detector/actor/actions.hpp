@@ -20,6 +20,12 @@
 
 namespace tallycast::act {
 
+/// An actor's waits each allow for so many round trips. That is a first call to another actor, or a change of a cell.
+inline constexpr int kTripsInTravel = 6;
+/// Actions::list() and Actions::carry_out() wait for at most so many, beyond their time within one region.
+inline constexpr int kTripsInList = 2 * kTripsInTravel;
+inline constexpr int kTripsInOrder = 4 * kTripsInTravel;
+
 struct ActionSettings {
   /// It has been validated for `cluster`.
   ActionConfig config;

@@ -32,6 +32,7 @@ Actions::Actor::Actor(const Replica& replica, std::uint16_t id, ActionSettings s
       call_(std::move(call)),
       folder_(settings.cluster.replicas.at(id).data_dir),
       settings_(std::make_shared<const ActionSettings>(std::move(settings))),
+      travel_(travel_of(*settings_)),
       coordinator_(id, new_life(), born_, std::chrono::system_clock::now().time_since_epoch()),
       announcer_(report_),
       file_(folder_),
@@ -60,6 +61,7 @@ Actions::Actor::~Actor() {
 void Actions::Actor::reconfigure(ActionSettings settings) {
   const Lock lock(mutex_);
   settings_ = std::make_shared<const ActionSettings>(std::move(settings));
+  travel_ = travel_of(*settings_);
   coordinator_.configure(rules_of(settings_), Clock::now());
   ask_for_step();
 }
@@ -225,14 +227,14 @@ void Actions::Actor::publish_condition() {
   if (writer_.is_away_for(kOverdue, now)) {
     troubles_.stalls.push_back(fmt::format("writing to {} has stalled", settings_->config.json_lines.string()));
   }
-  if (crew().is_actor() && !coordinator_.may_start_ban(now) && now - crew().awake_since() > kPatience) {
+  if (crew().is_actor() && !coordinator_.may_start_ban(now) && now - crew().awake_since() > kPatience + travel_) {
     troubles_.stalls.emplace_back(
         coordinator_.lacks_orders()
             ? "this actor has yet to get the orders from the witnesses or another actor, so it enforces no ban"
             : "this actor reaches neither the witnesses nor most actors, so it keeps its bans and starts no new one");
   }
   Announcer::State speaker = speaker_;
-  if (now - last_acted_ > kOverdue) {
+  if (now - last_acted_ > kOverdue + travel_) {
     speaker.speaks = false;
     troubles_.stalls.emplace_back("this actor cannot keep in step with the others, and renews no routes");
   }

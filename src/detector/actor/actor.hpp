@@ -113,6 +113,7 @@ class Actions::Actor {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::shared_ptr<const ActionSettings> settings_;
+  Duration travel_;
   Coordinator coordinator_;
   Troubles troubles_;
   std::string route_trouble_;

@@ -63,9 +63,11 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
   using enum CommandResult::Outcome;
   Lock lock(mutex_);
   const auto is_deaf = [this] { return crew().is_deaf(Clock::now()) || !crew().is_actor(); };
-  const bool is_ready = changed_.wait_for(lock, kPatience, [&] { return is_deaf() || may_act(); }) && !is_deaf();
+  const bool is_ready =
+      changed_.wait_for(lock, kPatience + travel_, [&] { return is_deaf() || may_act(); }) && !is_deaf();
   const Knowledge known =
-      is_ready ? catch_up(lock, troubles_.orders.empty() ? kReadPatience : kReadPatience / 4) : Knowledge{};
+      is_ready ? catch_up(lock, troubles_.orders.empty() ? kReadPatience + travel_ : (kReadPatience + travel_) / 4)
+               : Knowledge{};
   // Many orders at once must not keep the steps from their turn, or the actor would seem to have stalled.
   changed_.wait_for(lock, kLongestStep, [this, seen = steps_] { return !step_is_due_ || steps_ != seen; });
   if (!is_ready || is_deaf() || (command.ban && coordinator_.lacks_orders())) {
@@ -107,13 +109,13 @@ void Actions::Actor::add_effects(Lock& lock, const Command& command, CommandResu
 std::optional<BanList> Actions::Actor::list() {
   Lock lock(mutex_);
   // After a restore, another actor may be alone in having a confirmed order.
-  const bool has_orders = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience).of_witnesses &&
-                          !board().orders().is_restoring();
+  const bool has_orders = crew().is_actor() && troubles_.orders.empty() &&
+                          catch_up(lock, kReadPatience + travel_).of_witnesses && !board().orders().is_restoring();
   // Otherwise a ban would seem suspended only because an actor with other rules has yet to hear of it.
   const auto is_judged = [this, serial = board().orders_serial()] {
     return may_act() && coordinator_.is_judged(serial);
   };
-  const bool is_fresh = has_orders && changed_.wait_for(lock, kJudgePatience, is_judged) &&
+  const bool is_fresh = has_orders && changed_.wait_for(lock, kJudgePatience + travel_, is_judged) &&
                         coordinator_.plan(Clock::now()).undecided.empty();
   if (!crew().is_actor() || !may_act()) {
     return std::nullopt;
@@ -129,7 +131,7 @@ Time Actions::Actor::exemption_end(const ingest::Prefix& prefix) {
 
 bool Actions::Actor::is_in_touch() {
   const Lock lock(mutex_);
-  return crew().hears_most(Clock::now()) || Clock::now() - read_at_ < kRegisterLimit;
+  return crew().hears_most(Clock::now()) || Clock::now() - read_at_ < kRegisterLimit + travel_;
 }
 
 Actions::Actor::Knowledge Actions::Actor::catch_up(Lock& lock, Duration patience) {
@@ -152,7 +154,8 @@ std::vector<std::string> Actions::Actor::spread(Lock& lock, bool needs_every_act
   std::vector<std::uint16_t> actors;
   ask_for_step();
   // The actors' copies keep it in force without the witnesses, and outrank a register that is restored.
-  changed_.wait_for(lock, kSavePatience, [&] {
+  // The save may wait for a read that is under way, and the second round of a roll call follows it.
+  changed_.wait_for(lock, kSavePatience + (2 * travel_), [&] {
     const Time now = Clock::now();
     if (const std::uint64_t before = board().serial(); needs_every_actor) {
       actors = roll_call.lacking(read_at_ >= start);
@@ -211,7 +214,7 @@ bool Actions::Actor::exchange_orders(Lock& lock, OrderStore& store) {
   // what it has heard only after a while, unless a caller waits.
   const auto is_asked = [this] { return stopping_ || read_wanted_at_ > read_at_; };
   if (std::exchange(has_heard_orders_, false) && !is_asked() &&
-      changed_.wait_until(lock, std::max(read_at_ + kSavePatience, Clock::now()), is_asked)) {
+      changed_.wait_until(lock, std::max(read_at_ + kSavePatience + travel_, Clock::now()), is_asked)) {
     own = board().orders();
   }
   const Time start = Clock::now();

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "detector/alerts/region_names.hpp"
 #include "detector/inputs/target_counter.hpp"
 
 namespace tallycast::act {
@@ -108,37 +107,38 @@ std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest
   return alert.key ? table.prefix_of(*alert.key) : std::nullopt;
 }
 
-AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names,
-                     std::span<const std::string> regions) {
+AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, const detect::Names& names) {
   const std::optional<ingest::Prefix> prefix = prefix_of(alert, table);
   const detect::Alert::OfTarget* const target = alert.of_target.get();
   AlertJson ingresses = AlertJson::array();
   for (const detect::IngressShare& ingress : alert.ingresses) {
-    const bool is_named = ingress.replica < names.size() && !names[ingress.replica].empty();
+    const bool is_named = ingress.replica < names.replicas.size() && !names.replicas[ingress.replica].empty();
     ingresses.push_back({{"replica", ingress.replica},
-                         {"name", is_named ? AlertJson(names[ingress.replica]) : AlertJson()},
+                         {"name", is_named ? AlertJson(names.replicas[ingress.replica]) : AlertJson()},
                          {"share", to_thousandths(ingress.share)}});
   }
   using Milliseconds = std::chrono::duration<double, std::milli>;
-  AlertJson json = {{"id", alert.id},
-                    {"prefix", prefix ? AlertJson(prefix->to_string()) : AlertJson()},
-                    {"rule", alert.rule},
-                    {"sum", alert.is_sum()},
-                    {"host", target != nullptr && target->is_host},
-                    {"match", target != nullptr && !target->match.empty() ? AlertJson(target->match) : AlertJson()},
-                    {"active", alert.active()},
-                    {"rate", rate_json(alert.rate)},
-                    {"peak", rate_json(alert.peak)},
-                    {"limit", limit_json(alert.limit)},
-                    {"started", wall_time(alert.started)},
-                    {"ended", alert.ended ? AlertJson(wall_time(*alert.ended)) : AlertJson()},
-                    {"fresh", alert.fresh},
-                    {"age_ms", alert.age ? AlertJson(to_thousandths(Milliseconds(*alert.age).count())) : AlertJson()},
-                    {"ingresses", std::move(ingresses)},
-                    {"victims", AlertJson::array()},
-                    {"kinds", AlertJson::array()}};
-  if (regions.size() > 1) {
-    json["regions"] = detect::names_of_regions(alert.regions, regions);
+  AlertJson json{{"id", alert.id},
+                 {"prefix", prefix ? AlertJson(prefix->to_string()) : AlertJson()},
+                 {"rule", alert.rule},
+                 {"sum", alert.is_sum()},
+                 {"host", target != nullptr && target->is_host},
+                 {"match", target != nullptr && !target->match.empty() ? AlertJson(target->match) : AlertJson()},
+                 {"active", alert.active()},
+                 {"rate", rate_json(alert.rate)},
+                 {"peak", rate_json(alert.peak)},
+                 {"limit", limit_json(alert.limit)},
+                 {"started", wall_time(alert.started)},
+                 {"ended", alert.ended ? AlertJson(wall_time(*alert.ended)) : AlertJson()},
+                 {"fresh", alert.fresh},
+                 {"age_ms", alert.age ? AlertJson(to_thousandths(Milliseconds(*alert.age).count())) : AlertJson()},
+                 {"ingresses", std::move(ingresses)},
+                 {"victims", AlertJson::array()},
+                 {"kinds", AlertJson::array()}};
+  if (!names.regions.empty()) {
+    std::vector<std::string> regions = detect::names_of_regions(alert.regions, names.regions);
+    std::ranges::sort(regions);
+    json["regions"] = regions;
   }
   return json;
 }

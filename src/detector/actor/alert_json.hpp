@@ -2,10 +2,10 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
-#include <span>
 #include <string>
 
 #include "detector/alerts/alert.hpp"
+#include "detector/alerts/region_names.hpp"
 #include "detector/bans/ban.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 #include "detector/proof/findings.hpp"
@@ -14,10 +14,8 @@ namespace tallycast::act {
 
 /// What is attacked. Empty for a sum, and for a key that the table lacks.
 std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table);
-/// `names` are the ingresses', by replica id. It may be shorter, and a name may be empty. Given the names of several
-/// `regions`, it says which the flood enters by.
 nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table,
-                                  std::span<const std::string> names = {}, std::span<const std::string> regions = {});
+                                  const detect::Names& names = {});
 /// The fields "victims" and "kinds", which alert_json() leaves empty.
 nlohmann::ordered_json findings_json(const Findings& findings);
 nlohmann::ordered_json kind_json(const TrafficKind& kind);

@@ -4,21 +4,36 @@
 #include <nlohmann/json.hpp>
 
 #include "detector/actor/alert_json.hpp"
-#include "detector/alerts/region_names.hpp"
+#include "protocol/machine/places.hpp"
 
 namespace tallycast::act {
 
+Duration travel_of(const ActionSettings& settings) {
+  const Cluster& cluster = settings.cluster;
+  const std::vector<std::uint16_t> actors = settings.config.actors_in(cluster);
+  const Places places(cluster);
+  Duration longest{};
+  for (const std::uint16_t actor : actors) {
+    const auto reach = [&](Role role, std::size_t id) {
+      longest = std::max(longest, places.round_trip(node_id(Role::kReplica, actor), node_id(role, id)));
+    };
+    std::ranges::for_each(actors, [&](std::uint16_t other) { reach(Role::kReplica, other); });
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      reach(Role::kWitness, witness);
+    }
+  }
+  return kTripsInTravel * longest;
+}
+
 Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings) {
-  std::vector<std::string> names;
-  std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
   const BanRules ban_rules{&settings->policy, &settings->config, settings->table.get(), settings->window};
   return {settings->config,
           settings->config.actors_in(settings->cluster),
           [settings](const ingest::Prefix& prefix, const Handling& handling) {
             return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table, handling);
           },
-          [settings, names, regions = detect::names_of_regions(settings->cluster)](const Verdict& verdict) {
-            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names, regions);
+          [settings, names = detect::Names::of(settings->cluster)](const Verdict& verdict) {
+            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
             json.update(findings_json(*verdict.flood.findings));
             return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
           },
@@ -37,7 +52,8 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
           [settings, ban_rules](const ingest::Prefix& prefix) {
             const Handling handling = ban_rules.handling_of(prefix);
             return handling.diverts ? "" : handling.response;
-          }};
+          },
+          travel_of(*settings)};
 }
 
 }  // namespace tallycast::act

@@ -8,6 +8,9 @@
 
 namespace tallycast::act {
 
+/// What the ways between the actors, and from them to the witnesses, add to a wait. Zero within one region.
+Duration travel_of(const ActionSettings& settings);
+
 Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings);
 
 }  // namespace tallycast::act

@@ -88,7 +88,7 @@ struct Alert {
   std::optional<Duration> age;
   /// Up to five replicas that have carried the most of the flood so far, largest first.
   std::vector<IngressShare> ingresses;
-  /// The regions that it has entered by so far, as in RatePeak.
+  /// As in RatePeak: those by which the flood has entered so far.
   std::uint64_t regions = 0;
   /// The KeyName that its key had.
   std::uint32_t name = 0;

@@ -1,7 +1,9 @@
 // Names the regions that reports give as bits.
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <iterator>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,6 +21,20 @@ inline std::vector<std::string> names_of_regions(const Cluster& cluster) {
   }
   return names;
 }
+
+/// What an alert's numbers stand for.
+struct Names {
+  /// By id. It may be shorter, and a name may be empty.
+  std::vector<std::string> replicas;
+  /// Empty in a cluster with none.
+  std::vector<std::string> regions;
+
+  static Names of(const Cluster& cluster) {
+    Names names{.regions = cluster.paths.empty() ? std::vector<std::string>() : names_of_regions(cluster)};
+    std::ranges::transform(cluster.replicas, std::back_inserter(names.replicas), &NodeSpec::name);
+    return names;
+  }
+};
 
 /// One that `all` lacks goes by its number.
 inline std::vector<std::string> names_of_regions(std::uint64_t bits, std::span<const std::string> all) {

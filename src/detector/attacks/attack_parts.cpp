@@ -178,6 +178,13 @@ Json record_of(std::span<const Json> reports) {
     record[list] = parts.size() > 1 ? joined_list(parts, list, most) : parts.front().report->value(list, Json::array());
   }
   record["rates"] = parts.size() > 1 ? joined_rates(parts) : parts.front().report->value("rates", Json());
+  std::set<Json> regions;
+  for (const Json& report : reports) {
+    std::ranges::copy(report.value("regions", Json::array()), std::inserter(regions, regions.end()));
+  }
+  if (!regions.empty()) {
+    record["regions"] = regions;
+  }
   std::set<Json> missing;
   for (const AttackPart& part : parts) {
     std::ranges::copy(part.report->value(kMissing, Json::array()), std::inserter(missing, missing.end()));

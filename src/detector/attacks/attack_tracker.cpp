@@ -119,7 +119,7 @@ void AttackTracker::serve_feed(Time now) {
 }
 
 std::shared_ptr<const act::Findings> AttackTracker::findings_of(const Case& attack) const {
-  return recorder_.described(attack.alert.subject(), raised_at(attack.alert), Time::max()).findings;
+  return recorder_.described(attack.alert.subject(), raised_at(attack.alert) - round_trip_, Time::max()).findings;
 }
 
 void AttackTracker::note_conviction(Case& attack, const ingest::Prefix& prefix) {
@@ -233,7 +233,7 @@ std::optional<detect::Heard> AttackTracker::within_looks(std::optional<detect::H
     heard->until = std::min(heard->until, looked);
     for (const detect::IngressShare& ingress : attack.alert.ingresses) {
       if (std::max(feed_.heard_until(attack.alert.subject(), ingress.replica), attack.alert.started) <
-          looked - kLateSamples) {
+          looked - kLateSamples - travel()) {
         heard->unheard.insert(ingress.replica);
       }
     }
@@ -281,11 +281,14 @@ void AttackTracker::apply_terms(Case& attack) {
     terms = {.allowance = last.allowance, .window = last.window, .hold = last.hold};
   }
   if (terms) {
+    terms->round_trip = round_trip_;
     terms->exempt_until = [this](const ingest::Prefix& prefix) { return actions_->exemption_end(prefix); };
     // Allowed traffic has no limit to be over, so its records end.
     const bool is_allowed = tracked && act::longest_around(configuration_->rules.policy.allow, *tracked) != nullptr;
-    const act::Terms unlimited{
-        .allowance = {{}, terms->allowance.period}, .window = terms->window, .hold = terms->hold};
+    const act::Terms unlimited{.allowance = {{}, terms->allowance.period},
+                               .window = terms->window,
+                               .hold = terms->hold,
+                               .round_trip = round_trip_};
     recorder_.set_terms(alert.subject(), tracked, is_allowed ? unlimited : *terms);
   }
   if (terms && attack.inquiry) {
@@ -349,7 +352,7 @@ void AttackTracker::take(const detect::Alert& alert) {
 void AttackTracker::enter_sum(Case& attack, Time now) {
   const auto has_waited = [&] {
     const Time heard = attack.inquiry ? feed_.laggard(attack.alert, now).heard_until : now;
-    return heard > attack.alert.started + kWaitForVictim || now > attack.alert.started + kUndecidedTooLong;
+    return heard > attack.alert.started + kWaitForVictim || now > attack.alert.started + kUndecidedTooLong + travel();
   };
   if (!attack.closed && findings_of(attack)->victims.empty() && !has_waited()) {
     return;
@@ -504,7 +507,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   const act::Terms& terms = attack.inquiry->terms();
   const std::string prefix = tracked.to_string();
   const SampleFeed::Laggard laggard = feed_.laggard(attack.alert, now);
-  if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
+  if (attack.looked - laggard.heard_until > kUndecidedTooLong + travel() &&
       (terms.may_ban || findings_of(attack)->victims.empty())) {
     return fmt::format("The attack on {} may have victims that are not known, as no samples come from {} over HTTP.",
                        prefix, NodeName{Role::kReplica, laggard.ingress}.to_string());
@@ -513,7 +516,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
       attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
   // The alert of a short burst has ended by then.
   const Duration patience = terms.allowance.period + terms.hold;
-  if (!terms.may_ban || now - unbanned_since < kUndecidedTooLong + patience) {
+  if (!terms.may_ban || now - unbanned_since < kUndecidedTooLong + travel() + patience) {
     return "";
   }
   return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",
@@ -532,7 +535,8 @@ void AttackTracker::tidy(Time now) {
     // A subject's latest case keeps the terms of its records up to date.
     const auto latest = latest_serials_.find(attack.alert.subject());
     const bool is_latest = latest != latest_serials_.end() && latest->second == attack.serial;
-    if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd) &&
+    if (attack.closed && attack.alert.ended &&
+        (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd + travel()) &&
         !(is_latest && recorder_.follows(latest->first))) {
       if (is_latest) {
         latest_serials_.erase(latest);

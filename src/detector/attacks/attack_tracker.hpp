@@ -122,7 +122,11 @@ class AttackTracker {
   void tidy(Time now);
   [[nodiscard]] std::string backlog_problem(Time now);
 
+  [[nodiscard]] Duration travel() const { return act::kTripsOfPackets * round_trip_; }
+
   Host host_;
+  /// A node takes other paths only at a restart.
+  Duration round_trip_ = host_.samples.peers.longest_round_trip();
   act::Actions* actions_;
   HistoryKeeper* keeper_;
   Time started_ = Clock::now();

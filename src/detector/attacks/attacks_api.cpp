@@ -184,14 +184,14 @@ std::vector<NodeName> AttacksApi::all_actors() const {
   for (const std::uint16_t id : configuration_()->rules.actions.actors_in(peers_.roster->get()->cluster)) {
     names.push_back({Role::kReplica, id});
   }
-  return names;
+  return nearest_first(std::move(names), peers_.roster->get()->cluster, peers_.self);
 }
 
 Answer AttacksApi::ask_actors(const Call& call) const {
   std::string cause = "the cluster has none";
   std::string lost;
   std::optional<Answer> stale;
-  const Time deadline = Clock::now() + kSettlingLimit;
+  const Time deadline = Clock::now() + kSettlingLimit + (act::kTripsInTravel * peers_.longest_round_trip());
   for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
     may_settle = false;
     // One that is silent may only be cut off from the switches, which actors do not need.
@@ -224,13 +224,18 @@ Answer AttacksApi::ask_actors(const Call& call) const {
 
 std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts, const CommonTime& common) const {
   std::vector<Json> found(alerts.size(), Json::object());
-  for (const NodeName actor : actors()) {
+  const Duration round_trip = peers_.longest_round_trip();
+  std::vector<NodeName> asked = actors();
+  // Every actor has every ingress's samples. One beyond the nearest is worth asking only if it can answer quickly.
+  asked.resize(kTripsInCall * round_trip > kFindingsTimeout ? std::min<std::size_t>(asked.size(), 1) : asked.size());
+  for (const NodeName actor : asked) {
     std::vector<std::size_t> places;
     Json body = Json::array();
     for (std::size_t i = 0; i < std::min(alerts.size(), kAttacksMostFindings); ++i) {
       if (found[i].empty() || found[i].contains(kPartial)) {
         places.push_back(i);
-        body.push_back({raw(alerts[i].subject()), common.era, Moment::of(raised_at(alerts[i]), common).time_us,
+        body.push_back({raw(alerts[i].subject()), common.era,
+                        Moment::of(raised_at(alerts[i]) - round_trip, common).time_us,
                         Moment::of(alerts[i].last_over.value_or(Clock::now()), common).time_us});
       }
     }
@@ -254,7 +259,7 @@ void AttacksApi::add_to(Routes& routes) const {
   add_history_routes(routes, peers_, configuration_);
   routes["/v1/bans"].handle = [this](const Request& request) {
     request.allow_only({});
-    return relay(ask_actors({.path = "/v1/peer/bans", .timeout = kListTimeout}));
+    return relay(ask_actors({.path = "/v1/peer/bans", .timeout = kListTimeout, .trips = act::kTripsInList}));
   };
   for (const std::string verb : {"ban", "unban"}) {
     routes["/v1/" + verb] = {
@@ -271,8 +276,11 @@ void AttacksApi::add_to(Routes& routes) const {
           if (!command.response.empty()) {
             body["response"] = command.response;
           }
-          return relay(ask_actors(
-              {.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
+          return relay(ask_actors({.path = "/v1/peer/" + verb,
+                                   .method = Method::kPost,
+                                   .body = to_text(body),
+                                   .timeout = kOrderTimeout,
+                                   .trips = act::kTripsInOrder}));
         }};
   }
 }

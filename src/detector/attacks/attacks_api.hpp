@@ -27,7 +27,7 @@ class AttacksApi {
   void add_to(Routes& routes) const;
 
  private:
-  /// In order of preference: all of them, and those that are not silent.
+  /// The nearest first, and then in order of preference: all of them, and those that are not silent.
   [[nodiscard]] std::vector<NodeName> all_actors() const;
   [[nodiscard]] std::vector<NodeName> actors() const { return peers_.heard(all_actors()); }
   /// The answer of the first actor that has one.

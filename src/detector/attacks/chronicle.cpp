@@ -110,7 +110,7 @@ int fit_of(const Extent& flood, Time raised, Time last_over) {
 }
 
 int Chronicle::Flag::fit(const Extent& flood) const {
-  return fit_of(flood, began, alert.active() ? Time::max() : last_over);
+  return fit_of(flood, began - lag, alert.active() ? Time::max() : last_over);
 }
 
 std::vector<Chronicle::Part> Chronicle::Flag::own(std::vector<Part> parts) const {
@@ -161,6 +161,7 @@ void Chronicle::flag(const detect::Alert& alert) {
     flag = flags_.insert(flag, {alert, ++numbers_, alert.rule, alert.limit, {}, raised_at(alert), raised_at(alert)});
   }
   flag->alert = alert;
+  flag->lag = terms_.round_trip;
   flag->alert.metered = {};
   flag->last_over = std::max(flag->last_over, alert.last_over.value_or(Time::min()));
   flag->has_changed = true;

@@ -115,6 +115,8 @@ class Chronicle {
     bool has_final_packets = false;
     bool is_explained = false;
     bool has_changed = true;
+    /// Traffic in a far region passed up to this much before `began`.
+    Duration lag{};
 
     [[nodiscard]] int fit(const Extent& flood) const;
     /// Those that explain it best.

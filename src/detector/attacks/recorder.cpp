@@ -75,8 +75,9 @@ Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, T
     json[kExplained] = record.is_explained;
   }
   for (const std::uint16_t ingress : record.missing) {
-    const bool is_named = ingress < archive.names->size() && !archive.names->at(ingress).empty();
-    json[kMissing].push_back({{"replica", ingress}, {"name", is_named ? Json(archive.names->at(ingress)) : Json()}});
+    const std::vector<std::string>& names = archive.names->replicas;
+    const bool is_named = ingress < names.size() && !names[ingress].empty();
+    json[kMissing].push_back({{"replica", ingress}, {"name", is_named ? Json(names[ingress]) : Json()}});
     json[kPartial] = true;
   }
   return json;

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/alerts/region_names.hpp"
 #include "detector/attacks/action_notes.hpp"
 #include "detector/attacks/sample_feed.hpp"
 #include "detector/prefixes/prefix_table.hpp"
@@ -25,7 +26,7 @@ struct Archive {
   const ingest::PrefixTable* table = nullptr;
   const act::Groups* groups = nullptr;
   /// By replica.
-  std::shared_ptr<const std::vector<std::string>> names;
+  std::shared_ptr<const detect::Names> names;
   std::uint16_t actor = 0;
   /// As HistoryKeeper::to_wall().
   Duration to_wall{};

@@ -27,7 +27,7 @@ void Coordinator::configure(Rules rules, Time now) {
   rules_ = std::move(rules);
   lessor_.configure({rules_.judge, rules_.describe, rules_.config.linger, rules_.config.longer_lingers});
   const bool was_actor = crew_.is_actor();
-  crew_.configure(rules_.actors, rules_.config.takeover, now);
+  crew_.configure(rules_.actors, rules_.config.takeover, now, rules_.travel);
   if (crew_.is_actor() && !was_actor) {
     board_.mark_behind();
   }
@@ -94,7 +94,7 @@ std::vector<std::string> Coordinator::step(Time now) {
   crew_.step(now);
   board_.prune();
   // A former actor follows the orders no more, so it vouches for them only while it hands over.
-  if (!crew_.is_actor() && now > configured_ + kAway) {
+  if (!crew_.is_actor() && now > configured_ + kAway + rules_.travel) {
     board_.mark_behind();
   }
   if (crew_.is_settled(now) && crew_.is_actor()) {
@@ -148,7 +148,8 @@ void Coordinator::follow_rules(Time now) {
 }
 
 bool Coordinator::may_act(Time now) const {
-  const bool waits = lacks_orders() && !rules_.config.watch_only() && now < crew_.awake_since() + kWaitForOrders;
+  const bool waits =
+      lacks_orders() && !rules_.config.watch_only() && now < crew_.awake_since() + kWaitForOrders + rules_.travel;
   return !waits && crew_.is_settled(now) && is_judged(board_.caught_up_serial()) &&
          std::ranges::all_of(dissent_, [](const auto& it) { return it.second.has_value(); });
 }
@@ -156,7 +157,7 @@ bool Coordinator::may_act(Time now) const {
 std::vector<std::uint16_t> Coordinator::dissenters(Time now) const {
   std::vector<std::uint16_t> ids;
   std::ranges::copy_if(std::views::keys(dissent_), std::back_inserter(ids), [&](std::uint16_t actor) {
-    return now - agreed_ > kLongestReload && crew_.standing_of(actor).rules != rules_.digest;
+    return now - agreed_ > kLongestReload + rules_.travel && crew_.standing_of(actor).rules != rules_.digest;
   });
   return ids;
 }

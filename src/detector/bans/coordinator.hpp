@@ -47,6 +47,8 @@ class Coordinator {
     Holds is_forbidden = [](const ingest::Prefix&, const Handling&) { return true; };
     /// As Plan::Basis's.
     std::function<std::string(const ingest::Prefix&)> dropping_response = [](const ingest::Prefix&) { return ""; };
+    /// As Crew::configure().
+    Duration travel{};
   };
   using Notification = act::Notification;
   /// What the outputs have yet to confirm.

@@ -19,8 +19,9 @@ constexpr int kDriftDivisor = 1000;
 
 }  // namespace
 
-void Crew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time now) {
+void Crew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time now, Duration travel) {
   takeover_ = takeover;
+  travel_ = travel;
   awake_since_ = is_actor() ? awake_since_ : now;
   if (std::exchange(actors_, std::move(actors)) != actors_) {
     wake(now);
@@ -56,7 +57,7 @@ void Crew::step(Time now) {
 }
 
 bool Crew::may_settle(Time now) const {
-  const bool has_waited = now - woke_ >= std::min(takeover_, kLongestSettling);
+  const bool has_waited = now - woke_ >= std::min(takeover_, kLongestSettling) + travel_;
   return now >= deaf_until_ && std::ranges::all_of(actors_, [&](std::uint16_t actor) {
            const auto peer = peers_.find(actor);
            const bool answers = peer != peers_.end() && peer->second.heard >= woke_ && is_alive(actor, now);
@@ -105,7 +106,8 @@ void Crew::set_rules(const std::string& rules, bool has_read_prefixes, const Ban
     peer.judged_here = peer.taken;
     const bool differs = !peer.standing.judges_like(own_);
     is_news = is_news || (differs && has_changed);
-    if (!differs || now - peer.heard >= std::min(takeover_, kLongestDissent) || std::ranges::count(actors_, id) == 0) {
+    if (!differs || now - peer.heard >= std::min(takeover_, kLongestDissent) + travel_ ||
+        std::ranges::count(actors_, id) == 0) {
       peer.dissents_from.reset();
     } else if (!peer.dissents_from) {
       peer.dissents_from = board_->serial();
@@ -259,7 +261,7 @@ bool Crew::is_actor() const { return std::ranges::count(actors_, id_) != 0; }
 
 bool Crew::is_alive(std::uint16_t actor, Time now) const {
   const auto peer = peers_.find(actor);
-  return actor == id_ || now - (peer == peers_.end() ? woke_ : std::max(woke_, peer->second.heard)) < takeover_;
+  return actor == id_ || is_recent(peer == peers_.end() ? woke_ : std::max(woke_, peer->second.heard), now);
 }
 
 std::optional<std::uint64_t> Crew::life_of(std::uint16_t actor) const {
@@ -283,7 +285,7 @@ bool Crew::all_in_step(std::uint64_t serial, Time now) const {
 }
 
 bool Crew::answers(std::uint16_t actor, Time now) const {
-  return actor == id_ || (peers_.contains(actor) && now - peers_.at(actor).heard < takeover_);
+  return actor == id_ || (peers_.contains(actor) && is_recent(peers_.at(actor).heard, now));
 }
 
 bool Crew::all_answer(Time now) const {
@@ -314,7 +316,7 @@ bool Crew::has_news(std::uint16_t actor) const { return !is_in_step(actor, board
 std::vector<const ActorState*> Crew::standings(Time now) const {
   std::vector standings{&own_};
   for (const auto& [id, peer] : peers_) {
-    if (now - peer.heard < takeover_) {
+    if (is_recent(peer.heard, now)) {
       standings.push_back(&peer.standing);
     }
   }

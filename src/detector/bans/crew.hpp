@@ -19,7 +19,8 @@ class Crew {
       : id_(id), life_(life), board_(&board), wall_offset_(wall_offset) {}
 
   /// `actors` are in order of preference, and need not include this replica.
-  void configure(std::vector<std::uint16_t> actors, Duration takeover, Time now);
+  /// `travel` is what the way between regions adds to a first call, and so to every wait for another actor.
+  void configure(std::vector<std::uint16_t> actors, Duration takeover, Time now, Duration travel = {});
   /// Call several times in each takeover time, and before each action. After a longer gap, as after a start, the
   /// board may be out of date, and the actor is not settled until it has heard from the others or they seem dead.
   void step(Time now);
@@ -120,6 +121,7 @@ class Crew {
   void merge(Message& message, Peer& sender, Time now);
   [[nodiscard]] bool is_in_step(std::uint16_t actor, std::uint64_t serial) const;
   [[nodiscard]] bool answers(std::uint16_t actor, Time now) const;
+  [[nodiscard]] bool is_recent(Time heard, Time now) const { return now - heard < takeover_ + travel_; }
   [[nodiscard]] bool is_replaced(Time now) const;
   [[nodiscard]] bool is_paused(Time now) const;
   [[nodiscard]] bool may_settle(Time now) const;
@@ -131,6 +133,7 @@ class Crew {
   Duration wall_offset_;
   std::vector<std::uint16_t> actors_;
   Duration takeover_{};
+  Duration travel_{};
   std::map<std::uint16_t, Peer> peers_;
   Grant grant_;
   ActorState own_;

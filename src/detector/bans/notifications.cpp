@@ -167,7 +167,8 @@ bool Coordinator::may_lift(const Record& told, Time now) const {
   }
   if (told.on) {
     // Without the others, an actor that has just started may be about to prove the flood again.
-    return now >= born_ + kAway || unban_of(told) != nullptr || !board_.leases_of(told.subject.target).empty();
+    return now >= born_ + kAway + rules_.travel || unban_of(told) != nullptr ||
+           !board_.leases_of(told.subject.target).empty();
   }
   if (told.failed) {
     return now >= told.until || unbanned_at(told) > told.stamp;

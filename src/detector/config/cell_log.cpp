@@ -113,7 +113,8 @@ bool CellLog::refresh(ControlRegister& from, Duration limit) {
 // Two long writers would otherwise cut each other short for ever.
 Swap CellLog::claim(ControlRegister& to, std::size_t pieces, Duration limit) const {
   Head head = head_in(head_, name_);
-  const Time end = Clock::now() + std::min(head.claimed * kTimeForPiece, 2 * limit);
+  const auto pieces_awaited = std::min<std::int64_t>(head.claimed, 2 * limit / kTimeForPiece);
+  const Time end = Clock::now() + (pieces_awaited * (kTimeForPiece + to.travel()));
   while (Clock::now() < end && to.read(name_, head_, limit) == head_) {
     std::this_thread::sleep_for(kPause);
   }

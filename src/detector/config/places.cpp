@@ -8,7 +8,7 @@
 
 namespace tallycast::service {
 
-std::string with_places(std::string cluster_text, const Places& places) try {
+std::string with_places(std::string cluster_text, const NodePlaces& places) try {
   toml::table root = places.empty() ? toml::table() : toml::parse(cluster_text);
   bool has_changed = false;
   for (const auto& [node, place] : places) {

@@ -16,9 +16,9 @@ struct NodePlace {
   friend bool operator==(const NodePlace&, const NodePlace&) = default;
 };
 
-using Places = std::map<NodeName, NodePlace>;
+using NodePlaces = std::map<NodeName, NodePlace>;
 
 /// The text loses its comments if this changes it. Throws Error if it is not TOML.
-std::string with_places(std::string cluster_text, const Places& places);
+std::string with_places(std::string cluster_text, const NodePlaces& places);
 
 }  // namespace tallycast::service

@@ -258,7 +258,7 @@ Revision::Parts Revision::successor(std::string cluster, std::string rules) cons
 }
 
 // Its generation is later than that of any revision from before the restore, which may have the old addresses.
-Revision::Parts Revision::moving(Places places, std::uint64_t unix_s) const {
+Revision::Parts Revision::moving(NodePlaces places, std::uint64_t unix_s) const {
   Parts next = successor(with_places(cluster(), places), rules());
   next.id.generation = std::max(unix_s, id().generation + 1);
   next.base = origin();

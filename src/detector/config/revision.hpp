@@ -63,7 +63,7 @@ class Revision {
     /// Only a restore's revision has these. It is the revision `base` with these addresses. A merge with a revision
     /// that is later than `base`, and earlier than the restore, takes its texts and keeps the addresses.
     RevisionMark base;
-    Places moved;
+    NodePlaces moved;
   };
 
   /// That of a cluster in which nothing has been applied or revoked. It has no bytes.
@@ -100,7 +100,7 @@ class Revision {
   /// The parts of the next revision, which has these texts, and replaces this one and those that have lost to it.
   [[nodiscard]] Parts successor(std::string cluster, std::string rules) const;
   /// The revision of a restore, which differs from this one only in these addresses.
-  [[nodiscard]] Parts moving(Places places, std::uint64_t unix_s) const;
+  [[nodiscard]] Parts moving(NodePlaces places, std::uint64_t unix_s) const;
 
  private:
   [[nodiscard]] bool loses_to(const Revision& other) const;

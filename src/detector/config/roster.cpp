@@ -24,17 +24,23 @@ ClusterDigests ClusterDigests::of(const Cluster& cluster) {
   }
   std::string nodes;
   std::string addresses;
+  std::string places;
+  for (const PathSpec& path : cluster.paths) {
+    places += fmt::format("{} {}\n", fmt::join(path.between, " "), path.round_trip.count());
+  }
   for (const Role role : kAllRoles) {
     for (const NodeSpec& node : cluster.nodes(role)) {
       nodes += fmt::format("{} {} {}\n", name_of(role), node.name, node.retired);
       addresses += fmt::format("{} {} {} {}\n", node.address, raw(node.takes), node.serves_peers,
                                node.leaf ? *node.leaf + 1 : 0);
+      places += fmt::format("{} {}\n", node.region, node.site);
     }
   }
   const std::string keys = to_hex(cluster.key) + to_hex(cluster.other_key.value_or(ClusterKey{}));
   return {short_digest(variables),
           short_digest(nodes),
           {{"addresses", short_digest(addresses)},
+           {"regions", short_digest(places)},
            {"tuning", short_digest(cluster_text({.tuning = cluster.tuning}, {}))},
            {"keys", short_digest(keys)}}};
 }
@@ -46,7 +52,7 @@ std::shared_ptr<const Roster::State> Roster::get() const {
 
 void Roster::set(Cluster cluster) {
   State next{.digests = ClusterDigests::of(cluster)};
-  std::ranges::transform(cluster.replicas, std::back_inserter(next.names), &NodeSpec::name);
+  next.names = detect::Names::of(cluster);
   next.cluster = std::move(cluster);
   const std::scoped_lock lock(mutex_);
   state_ = std::make_shared<const State>(std::move(next));

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "detector/alerts/region_names.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::service {
@@ -33,7 +34,7 @@ class Roster {
     Cluster cluster;
     ClusterDigests digests;
     /// By replica id. Empty for one with no name.
-    std::vector<std::string> names;
+    detect::Names names;
   };
 
   explicit Roster(Cluster cluster) { set(std::move(cluster)); }

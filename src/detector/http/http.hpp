@@ -82,7 +82,10 @@ struct Call {
   Method method = Method::kGet;
   std::string body;
   /// The longest silence. The whole call may take twice as long, and more only while its bytes keep coming.
+  /// A Client adds what the way to a far region takes.
   Duration timeout = std::chrono::seconds(1);
+  /// How many round trips to far regions the node itself may need, before it answers.
+  int trips = 0;
 };
 
 struct Route {

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "detector/bans/json_input.hpp"
+#include "detector/config/distance.hpp"
 #include "detector/http/call_signature.hpp"
 #include "detector/http/call_source.hpp"
 #include "detector/http/certificates.hpp"
@@ -123,7 +124,8 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
                       .trust = uses_tls(address) ? trust_in(*cluster_) : nullptr,
                       .authorization = signature ? signature->text() : "Bearer " + token_,
                       .most_bytes = signature ? kLongestForNode : kLongestForOperator,
-                      .source = source_of_call(*cluster_, address)};
+                      .source = source_of_call(*cluster_, address),
+                      .round_trip = longest_round_trip(*cluster_)};
   Reply reply = make_call(callee, call);
   if (reply.outcome != Reply::Outcome::kAnswered) {
     return failure(reply.outcome, address);

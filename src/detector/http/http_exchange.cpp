@@ -17,6 +17,8 @@ namespace {
 using enum Reply::Outcome;
 
 constexpr std::size_t kLongestHead = std::size_t{64} << 10U;
+/// A new connection sends a lost segment again after three round trips, and then the answer takes one.
+constexpr int kTripsForLoss = 4;
 constexpr std::string_view kEndOfHead = "\r\n\r\n";
 
 std::string escaped(std::string_view text) {
@@ -97,9 +99,10 @@ std::string Reply::header(const char* name) const {
 Reply make_call(const Callee& callee, const Call& call) {
   const HostPort server = HostPort::parse(callee.address);
   const bool is_secure = callee.trust != nullptr;
+  const Duration timeout = call.timeout + (kTripsForLoss * callee.round_trip);
   std::unique_ptr<Channel> channel = is_secure ? Channel::rested(server, callee.trust) : nullptr;
   if (!channel) {
-    channel = Channel::connect(server, call.timeout, callee.source);
+    channel = Channel::connect(server, timeout, callee.source);
     if (!channel) {
       return {kUnreachable};
     }
@@ -109,7 +112,7 @@ Reply make_call(const Callee& callee, const Call& call) {
       return {shake == Handshake::kStranger ? kStranger : kNoTls};
     }
   }
-  channel->begin_call(call.timeout);
+  channel->begin_call(timeout + (call.trips * callee.round_trip));
   Reply reply{.asked = Clock::now()};
   if (channel->write(request_text(callee, call))) {
     reply.outcome = read_reply(*channel, callee.most_bytes, reply);

@@ -39,6 +39,8 @@ struct Callee {
   std::size_t most_bytes = 0;
   /// Where a new connection leaves from.
   in_addr source{};
+  /// The longest between any two regions.
+  Duration round_trip{};
 };
 
 Reply make_call(const Callee& callee, const Call& call);

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "detector/config/distance.hpp"
 #include "detector/config/roster.hpp"
 #include "detector/http/http_client.hpp"
 
@@ -15,6 +16,7 @@ namespace tallycast::service {
 struct Peers {
   const Roster* roster = nullptr;
   std::function<std::vector<std::uint16_t>()> silent_publishers;
+  NodeName self;
 
   [[nodiscard]] Answer ask(NodeName node, const Call& call) const {
     return Client(roster->get()->cluster).ask(node, call);
@@ -22,6 +24,8 @@ struct Peers {
   [[nodiscard]] std::vector<Answer> ask_all(std::span<const NodeName> nodes, const Call& call) const {
     return Client(roster->get()->cluster).ask_all(nodes, call);
   }
+
+  [[nodiscard]] Duration longest_round_trip() const { return service::longest_round_trip(roster->get()->cluster); }
 
   /// Leaves out the silent ones, which would cost a timeout. With no switch all are silent, and none is left out.
   [[nodiscard]] std::vector<NodeName> heard(std::vector<NodeName> replicas) const {

@@ -152,7 +152,7 @@ Response Detection::alerts(std::size_t count, bool by_size) const {
   const std::vector<Json> findings = attacks_.findings(shown, host_.common_time());
   const auto roster = roster_->get();
   for (std::size_t i = 0; i < shown.size(); ++i) {
-    Json alert = act::alert_json(shown[i], *table, roster->names, regions_);
+    Json alert = act::alert_json(shown[i], *table, roster->names);
     alert.update(findings[i]);
     texts.push_back(to_text(alert));
   }

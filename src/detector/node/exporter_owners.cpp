@@ -70,8 +70,9 @@ void ExporterOwners::run(const std::stop_token& stop) {
     }
     std::string error;
     bool is_answered = false;
+    const Time began = Clock::now();
     try {
-      is_answered = ownership_->step(Clock::now());
+      is_answered = ownership_->step(began);
     } catch (const Error& refusal) {
       error = refusal.what();
     }
@@ -87,7 +88,8 @@ void ExporterOwners::run(const std::stop_token& stop) {
     if (is_answered) {
       find_old_owners();
     }
-    inputs_->await_question(stop, Clock::now() + ownership_->rest());
+    // A grant dates from its question, so the time that far witnesses have taken counts as rest.
+    inputs_->await_question(stop, (is_answered ? began : Clock::now()) + ownership_->rest());
   }
 }
 
@@ -141,6 +143,9 @@ void ExporterOwners::ask() {
   with_gates([](ExporterGates& gates, RevisionId, Time) { gates.has_question = true; });
 }
 
+// A move is three changes of the table.
+Duration ExporterOwners::courtesy() const { return kCourtesy + (2 * register_of(*replica_, 0).travel()); }
+
 void ExporterOwners::await_heirs() {
   is_to_lend_ = true;
   ask();
@@ -156,7 +161,7 @@ void ExporterOwners::await_heirs() {
     });
     return found;
   };
-  for (const Time deadline = Clock::now() + kCourtesy; is_moving() && Clock::now() < deadline;) {
+  for (const Time deadline = Clock::now() + courtesy(); is_moving() && Clock::now() < deadline;) {
     std::this_thread::sleep_for(kStopPoll);
   }
 }
@@ -173,7 +178,7 @@ bool ExporterOwners::stop(Duration limit) {
       owes_routers = ownership_ && ownership_->owes_routers(gates);
     });
     if ((!holds_counts && !owes_routers) ||
-        Clock::now() - began > (holds_counts ? limit : std::min(limit, kCourtesy))) {
+        Clock::now() - began > (holds_counts ? limit : std::min(limit, courtesy()))) {
       break;
     }
   }

@@ -39,6 +39,7 @@ class ExporterOwners final : private Ownership::Host {
 
   /// Has the next step made at once.
   void ask();
+  [[nodiscard]] Duration courtesy() const;
   void run(const std::stop_token& stop);
   void watch_rivals(const std::stop_token& stop);
   void watch_fence(std::uint8_t shard, const std::stop_token& stop);

@@ -1,4 +1,5 @@
 #include "detector/node/node_service.hpp"
+#include "detector/config/distance.hpp"
 
 #include <fmt/format.h>
 
@@ -191,6 +192,8 @@ class RunningNode {
     NodeReport report = node_->report();
     const auto known = roster_.get();
     report.name = name_.in(known->cluster).name;
+    report.region = name_.in(known->cluster).region;
+    report.usual_age = usual_age(known->cluster);
     report.digests = known->digests;
     report.revision = revisions_->follower().latest()->id().number;
     if (const Tokens& tokens = revisions_->follower().tokens(); !tokens.is_open() && !tokens.accepted().empty()) {

@@ -66,6 +66,8 @@ std::uint16_t wanted_for(const Router& router, const OwnerTable& table) {
 
 }  // namespace
 
+Duration Ownership::holder_answers() const { return kHolderAnswers + shards_.front()->travel(); }
+
 bool Ownership::step(Time now) {
   if (now - answered_ > kLongestGap) {
     heir_since_.clear();
@@ -107,7 +109,7 @@ bool Ownership::step(Time now) {
       inherit_bequests(id_, table_, gates, time);
     }
     gates.note_answer(now);
-    const auto is_overdue = [time](Time since) { return time - since > kHolderAnswers - ingest::kGrantLasts; };
+    const auto is_overdue = [&](Time since) { return time - since > holder_answers() - ingest::kGrantLasts; };
     if (is_forcing_ || std::ranges::any_of(std::views::values(heir_since_), is_overdue)) {
       rivals_.note_forcing();
     }
@@ -199,7 +201,7 @@ void Ownership::plan(OwnerTable& table, ExporterGates& gates, Time now) const {
         continue;
       } else if (!holding.heir || since == heir_since_.end()) {
         holding.heir = is_ready ? std::optional(id_) : std::nullopt;
-      } else if (now - since->second > kHolderAnswers) {
+      } else if (now - since->second > holder_answers()) {
         force(table, holding, id_);
       }
     }

@@ -71,6 +71,7 @@ class Ownership {
   void hold(const ingest::Router& router, std::span<const Entry* const> own, ingest::ExporterGate& gate,
             bool is_current, Period step);
   void follow(const ingest::Router& router, ingest::ExporterGate& gate, bool is_current, Period step);
+  [[nodiscard]] Duration holder_answers() const;
   void raise_fences();
 
   std::uint16_t id_;

@@ -197,7 +197,9 @@ std::shared_ptr<const ingest::PrefixTable> TrafficReplica::table_for_clients() c
 }
 
 Peers TrafficReplica::peers() const {
-  return {.roster = roster_, .silent_publishers = [this] { return replica_.freshness().silent_publishers; }};
+  return {.roster = roster_,
+          .silent_publishers = [this] { return replica_.freshness().silent_publishers; },
+          .self = {Role::kReplica, id_}};
 }
 
 SampleHost TrafficReplica::sample_host() const {

@@ -12,6 +12,7 @@
 #include "protocol/wire/growth.hpp"
 #include "protocol/wire/layout.hpp"
 #include "runtime/api/catalog.hpp"
+#include "runtime/api/control_register.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -21,8 +22,10 @@ constexpr const char* kFollowPath = "/v1/peer/variables/follow";
 /// A node that is down has no say.
 constexpr Duration kPeerLimit = std::chrono::seconds(1);
 
+Duration limit_for(const Node& node) { return kVariablesLimit + register_of(node, 0).travel(); }
+
 void refresh(Node& node) {
-  if (!node.refresh_variables(kVariablesLimit)) {
+  if (!node.refresh_variables(limit_for(node))) {
     throw HttpError(http_status::kUnavailable, "two witnesses must answer to say which variables there are");
   }
 }
@@ -90,7 +93,7 @@ Response declare(Node& node, const Cluster& cluster, bool detects, const Variabl
   if (grown) {
     require_room(cluster, detects, *grown);
   }
-  if (!is_current || !node.declare(variable, kVariablesLimit)) {
+  if (!is_current || !node.declare(variable, limit_for(node))) {
     return Response::error(http_status::kTimedOut, "two witnesses did not answer; it is safe to ask again");
   }
   // Until a replica has read the change, nothing would show that two disks have lost it.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 namespace tallycast::act {
 namespace {
@@ -34,6 +35,24 @@ void validate_exabgp(const ExabgpConfig& exabgp) {
           fmt::format("max_announcements must be at most {}", kMostAnnouncements));
 }
 
+/// In different regions, so that one lost region leaves two, and beside the witnesses, whom they ask about each order.
+std::vector<std::uint16_t> default_actors(const Cluster& cluster) {
+  std::map<std::string_view, std::size_t> before;
+  std::set<std::tuple<std::size_t, bool, std::uint16_t>> ranks;
+  for (std::size_t id = 0; id < cluster.replicas.size(); ++id) {
+    const NodeSpec& replica = cluster.replicas[id];
+    if (replica.serves_peers && !replica.retired && before[replica.region] < kDefaultActors) {
+      const bool is_far = std::ranges::count(cluster.witnesses, replica.region, &NodeSpec::region) == 0;
+      ranks.emplace(before[replica.region]++, is_far, id);
+    }
+  }
+  std::vector<std::uint16_t> chosen;
+  for (auto rank = ranks.begin(); rank != ranks.end() && chosen.size() < kDefaultActors; ++rank) {
+    chosen.push_back(std::get<2>(*rank));
+  }
+  return chosen;
+}
+
 }  // namespace
 
 const Response* ExabgpConfig::response(std::string_view name) const {
@@ -47,12 +66,7 @@ const Response* ExabgpConfig::response(std::string_view name) const {
 std::vector<std::uint16_t> ActionConfig::actors_in(const Cluster& cluster) const {
   std::vector<std::uint16_t> chosen = actors;
   std::erase_if(chosen, [&](std::uint16_t id) { return id < cluster.replicas.size() && cluster.replicas[id].retired; });
-  for (std::size_t id = 0; actors.empty() && id < cluster.replicas.size() && chosen.size() < kDefaultActors; ++id) {
-    if (cluster.replicas[id].serves_peers && !cluster.replicas[id].retired) {
-      chosen.push_back(static_cast<std::uint16_t>(id));
-    }
-  }
-  return chosen;
+  return actors.empty() ? default_actors(cluster) : chosen;
 }
 
 void ActionConfig::validate(const Cluster& cluster) const {

@@ -52,7 +52,7 @@ struct ActionConfig {
   ScriptConfig script;
   ExabgpConfig exabgp;
   /// The replicas that act, in order of preference. They must subscribe to everything.
-  /// Empty: the first three that do.
+  /// Empty: the first three that do, in different regions where there are several.
   std::vector<std::uint16_t> actors;
   /// How long each actor waits for the one before it.
   Duration takeover = std::chrono::milliseconds(500);

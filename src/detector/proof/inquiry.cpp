@@ -158,7 +158,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   heard_until_ = look.heard_until;
   gap_until_ = std::exchange(has_gap_, false) ? look.now : gap_until_;
   claims_until_ = std::exchange(has_claims_, false) ? look.now : claims_until_;
-  const Time known = std::max(look.heard_until, look.now - kLateAnswer);
+  const Time known = std::max(look.heard_until, look.now - kLateAnswer - (kTripsOfPackets * terms_.round_trip));
   std::vector<Conviction> convictions;
   readings_.clear();
   in_a_hurry_ = false;

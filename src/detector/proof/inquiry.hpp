@@ -66,12 +66,17 @@ struct Terms {
   bool may_ban_addresses = true;
   /// How long a filter outlasts its kind of traffic.
   Duration linger = std::chrono::seconds(60);
+  /// The longest between any two regions. News of traffic may come that much later, and its packets later still.
+  Duration round_trip{};
   /// It is given `allowance`.
   std::function<OwnTerms(const ingest::Prefix&, const Allowance&)> of_part =
       [](const ingest::Prefix&, const Allowance& wider) { return OwnTerms{wider}; };
   /// When the last exemption of a part ends. Its filters are chosen anew from the traffic after that.
   std::function<Time(const ingest::Prefix&)> exempt_until = [](const ingest::Prefix&) { return Time::min(); };
 };
+
+/// An ingress learns of the flag, opens a connection and sends its packets. The first time, it does so twice.
+inline constexpr int kTripsOfPackets = 6;
 
 class Inquiry {
  public:

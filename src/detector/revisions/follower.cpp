@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "detector/config/distance.hpp"
 #include "protocol/base/invariant.hpp"
 
 namespace tallycast::service {
@@ -24,6 +25,7 @@ constexpr Duration kLongestRestWhileBehind = 500ms;
 std::vector<NodeName> lenders_for(NodeName self, const Cluster& cluster) {
   std::vector<NodeName> nodes = names_of(cluster);
   std::erase_if(nodes, [&](NodeName it) { return it == self || !reads_witnesses(it) || it.in(cluster).http.empty(); });
+  nodes = nearest_first(std::move(nodes), cluster, self);
   std::ranges::stable_partition(nodes, [](NodeName it) { return it.role == Role::kWitness; });
   return nodes;
 }
@@ -39,6 +41,7 @@ std::vector<NodeName> some_others(const Cluster& cluster, NodeName self, std::si
   std::vector<NodeName> nodes = names_of(cluster);
   std::erase_if(nodes, [&](NodeName node) { return node == self || node.in(cluster).http.empty(); });
   std::ranges::stable_sort(nodes, {}, &NodeName::id);
+  nodes = nearest_first(std::move(nodes), cluster, self);
   if (nodes.size() > kOthersAtOnce) {
     std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(turn * kOthersAtOnce % nodes.size()));
     nodes.resize(kOthersAtOnce);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "detector/config/distance.hpp"
 #include "detector/config/roster.hpp"
 #include "runtime/config/cluster_file.hpp"
 
@@ -22,6 +23,10 @@ std::vector<std::string> captures_of(NodeName node, const Settings& settings) {
 /// Field by field, so that what waits for a restart holds nothing else back.
 void take_replicas(Cluster& running, const std::vector<NodeSpec>& wanted) {
   for (std::size_t id = 0; id < wanted.size(); ++id) {
+    // It learns of a new region only at a restart, and so of a replica there and of those that follow it.
+    if (id == running.replicas.size() && !has_region(running, wanted[id].region)) {
+      break;
+    }
     if (id == running.replicas.size()) {
       NodeSpec& added = running.replicas.emplace_back(wanted[id]);
       added.leaf = added.leaf < running.leaves.size() ? added.leaf : std::nullopt;
@@ -59,6 +64,7 @@ NodeChange NodeChange::of(NodeName node, const Settings& started, Cluster runnin
   running.validate();
   const ClusterDigests before = ClusterDigests::of(running);
   const ClusterDigests after = ClusterDigests::of(wanted);
+  compare("paths", running.paths, wanted.paths);
   compare("name", running.name, wanted.name);
   compare("variables or shards", before.variables, after.variables);
   compare("tuning", before.settings.at("tuning"), after.settings.at("tuning"));

@@ -42,8 +42,9 @@ struct Swap {
   Cell cell;
 };
 
-/// Each cell is linearizable by itself. A call needs two witnesses and no switch, and blocks for at most `limit`.
-/// Any thread may call, except those that run a node's lanes. A call that would pass a limit throws Error.
+/// Each cell is linearizable by itself. A call needs two witnesses and no switch, and blocks for at most `limit`
+/// and travel(). Any thread may call, except those that run a node's lanes. A call that would pass a limit
+/// throws Error.
 class ControlRegister {
  public:
   /// Nothing if two witnesses did not answer. The value does not travel again while the cell equals `cached`, so
@@ -51,6 +52,8 @@ class ControlRegister {
   [[nodiscard]] virtual std::optional<Cell> read(std::string_view name, const Cell& cached, Duration limit) = 0;
   /// Sets the value if the cell still has the history and version of `expected`.
   [[nodiscard]] virtual Swap swap(std::string_view name, const Cell& expected, std::string value, Duration limit) = 0;
+  /// What the way to witnesses in other regions may add to one call.
+  [[nodiscard]] virtual Duration travel() const { return {}; }
   virtual ~ControlRegister() = default;
 
   /// Gives the value that a cell should have, or nothing if it is right already.

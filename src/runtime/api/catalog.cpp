@@ -260,6 +260,9 @@ bool Node::declare(const VariableSpec& variable, Duration limit) {
     throw Error(fmt::format("a variable's name and schema may each have at most {} bytes", kLongestText));
   }
   const Time deadline = Clock::now() + std::min<Duration>(limit, std::chrono::years(1));
+  ControlRegister& witnesses = register_of(*this, 0);
+  // A program's limit holds at any distance.
+  const Duration travel = witnesses.travel();
   bool was_answered = true;
   const auto change = [&](const Cell& cell) -> std::optional<std::string> {
     std::vector<VariableSpec> all = variables_in(cell, *this);
@@ -281,10 +284,10 @@ bool Node::declare(const VariableSpec& variable, Duration limit) {
       return std::nullopt;
     }
     validate_variables(all);
-    was_answered = require_room(*this, variables_in(cell, *this), all, deadline);
+    was_answered = require_room(*this, variables_in(cell, *this), all, deadline - travel);
     return was_answered ? std::optional(catalog_of(all)) : std::nullopt;
   };
-  const std::optional<Cell> cell = register_of(*this, 0).update(kCatalogName, {}, change, deadline - Clock::now());
+  const std::optional<Cell> cell = witnesses.update(kCatalogName, {}, change, deadline - travel - Clock::now());
   if (cell) {
     note(*this, *cell);
   }
@@ -294,7 +297,7 @@ bool Node::declare(const VariableSpec& variable, Duration limit) {
 
 // NOLINTNEXTLINE(readability-make-member-function-const): the node learns of variables.
 bool Node::refresh_variables(Duration limit) {
-  const bool was_answered = follow_variables(*this, limit);
+  const bool was_answered = follow_variables(*this, limit - register_of(*this, 0).travel());
   take_followed_variables(*this);
   return was_answered;
 }

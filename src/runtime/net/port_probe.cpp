@@ -4,11 +4,16 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <tuple>
 
 namespace tallycast {
 
-PortProbe::PortProbe(const sockaddr_in& to, int type)
+PortProbe::PortProbe(const sockaddr_in& to, int type, in_addr source)
     : socket_(::socket(AF_INET, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)), type_(type) {
+  const sockaddr_in own{.sin_family = AF_INET, .sin_addr = source};
+  if (source.s_addr != INADDR_ANY) {
+    std::ignore = ::bind(socket_.fd(), reinterpret_cast<const sockaddr*>(&own), sizeof own);
+  }
   if (socket_.fd() < 0 ||
       (::connect(socket_.fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to) != 0 && errno != EINPROGRESS) ||
       (type == SOCK_DGRAM && ::send(socket_.fd(), "", 0, 0) != 0)) {

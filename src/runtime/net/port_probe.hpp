@@ -12,9 +12,10 @@ namespace tallycast {
 class PortProbe {
  public:
   /// Begins a connection if `type` is SOCK_STREAM, and otherwise sends an empty datagram. It never blocks or throws.
-  PortProbe(const sockaddr_in& to, int type);
+  PortProbe(const sockaddr_in& to, int type, in_addr source = {});
 
-  /// Zero if a connection was accepted, and otherwise an errno. Only a closed port gives ECONNREFUSED. Ask once.
+  /// Zero if a connection was accepted, and otherwise an errno. Only a closed port gives ECONNREFUSED.
+  /// Ask again only after ETIMEDOUT.
   [[nodiscard]] int outcome(std::chrono::milliseconds wait) const;
 
  private:

@@ -7,6 +7,9 @@
 namespace tallycast {
 namespace {
 
+/// A swap prepares, has its value fetched and is accepted. The rest is for a lost datagram, or for a rival.
+constexpr int kTripsInSwap = 6;
+
 void require_within(std::string_view what, std::size_t bytes, std::size_t most) {
   if (bytes > most) {
     throw Error(fmt::format("the {} of a cell has {} bytes, and the register takes at most {}", what, bytes, most));
@@ -17,8 +20,11 @@ Cell cell_of(const Proposer::Result& result) { return {result.history, result.ve
 
 }  // namespace
 
+RegisterClient::RegisterClient(Context& context, Loop& loop)
+    : loop_(&loop), proposer_(context), travel_(kTripsInSwap * context.places.longest_round_trip()) {}
+
 std::optional<Proposer::Result> RegisterClient::run(const std::function<Proposer::CallId()>& begin, Duration limit) {
-  const Time deadline = Clock::now() + std::min<Duration>(limit, std::chrono::years(1));
+  const Time deadline = Clock::now() + std::min<Duration>(limit, std::chrono::years(1)) + travel_;
   auto held = loop_->lock();
   const Proposer::CallId call = begin();
   for (Time now = Clock::now(); held.owns_lock() && !is_closed_ && now < deadline; now = Clock::now()) {

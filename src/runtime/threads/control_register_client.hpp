@@ -13,10 +13,11 @@ namespace tallycast {
 class RegisterClient final : public ControlRegister {
  public:
   /// Both must outlive it. The loop's lock guards it.
-  RegisterClient(Context& context, Loop& loop) : loop_(&loop), proposer_(context) {}
+  RegisterClient(Context& context, Loop& loop);
 
   std::optional<Cell> read(std::string_view name, const Cell& cached, Duration limit) override;
   Swap swap(std::string_view name, const Cell& expected, std::string value, Duration limit) override;
+  [[nodiscard]] Duration travel() const override { return travel_; }
   /// Those of all cells that were written before the call. Nothing if two witnesses did not answer.
   std::optional<std::set<std::string>> names(Duration limit);
   /// Whether the witnesses that answer a read of the cell, which are at least two, find room for so many keys.
@@ -32,6 +33,7 @@ class RegisterClient final : public ControlRegister {
 
   Loop* loop_;
   Proposer proposer_;
+  Duration travel_;
   std::condition_variable changed_;
   bool is_closed_ = false;
 };

@@ -51,8 +51,8 @@ class DiagnosisTest : public testing::Test {
   DiagnosisTest() {
     for (const NodeName name : names) {
       answers.push_back(
-          {http_status::kOk,
-           to_json(NodeReport{{.role = name.role, .id = name.id, .ready = true}, {}, ClusterDigests::of(cluster)})});
+          {http_status::kOk, to_json(NodeReport{.status = {.role = name.role, .id = name.id, .ready = true},
+                                                .digests = ClusterDigests::of(cluster)})});
     }
   }
 

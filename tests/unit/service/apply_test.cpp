@@ -4,6 +4,7 @@
 #include "detector/node/apply/table_difference.hpp"
 #include "detector/node/reports/agreement.hpp"
 #include "detector/revisions/node_change.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -69,6 +70,23 @@ TEST_F(ChangingNodes, AReplicaIsAddedWithoutTheLeafThatWaitsForARestart) {
   next.cluster.replicas.push_back({.address = "192.0.2.1:7", .leaf = 0});
   EXPECT_NO_THROW(change().cluster.validate());
   EXPECT_THAT(change().needs_restart, ElementsAre("leaf", "replica"));
+}
+
+TEST_F(ChangingNodes, AMapWaitsForARestartAndSoDoesAReplicaInANewRegion) {
+  for (const Role role : kAllRoles) {
+    std::ranges::for_each(nodes_of(next.cluster, role), [](NodeSpec& node) { node.region = "europe"; });
+  }
+  next.cluster.paths = {{{"europe", "asia"}, std::chrono::milliseconds(160)}};
+  next.cluster.replicas.push_back({.address = "192.0.2.1:6", .region = "asia"});
+  EXPECT_EQ(change().cluster.replicas, started.cluster.replicas);
+  EXPECT_THAT(change().needs_restart, ElementsAre("switch", "witness", "replica", "paths"));
+
+  started = next;
+  next.cluster.replicas.push_back({.address = "192.0.2.1:7", .region = "asia"});
+  EXPECT_EQ(change().cluster.replicas.size(), 3U);
+  EXPECT_THAT(change().needs_restart, IsEmpty());
+  next.cluster.switches[0].site = "fra";
+  EXPECT_THAT(change().needs_restart, ElementsAre("switch"));
 }
 
 std::vector<Prefix> prefixes(std::initializer_list<const char*> texts) {

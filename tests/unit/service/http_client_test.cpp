@@ -16,7 +16,8 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 /// Asks a server that sends `head`, and then `part` so many times, each after a pause.
-Answer ask(const std::string& head, const std::string& part, int times, Duration pause, const std::string& token = "") {
+Answer ask(const std::string& head, const std::string& part, int times, Duration pause, const std::string& token = "",
+           const std::vector<PathSpec>& paths = {}) {
   const Descriptor listener(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   sockaddr_in address = HostPort{"127.0.0.1"}.socket_address();
   socklen_t size = sizeof address;
@@ -35,9 +36,14 @@ Answer ask(const std::string& head, const std::string& part, int times, Duration
     for (char byte = 0; ::recv(socket.fd(), &byte, 1, 0) > 0;) {
     }
   });
-  Cluster cluster{.key = make_cluster_key()};
+  Cluster cluster{.key = make_cluster_key(), .paths = paths};
   cluster.replicas.emplace_back().http = "127.0.0.1:" + std::to_string(ntohs(address.sin_port));
   return Client(cluster, token).ask({Role::kReplica, 0}, {.path = "/v1/status", .timeout = pause == 0s ? 20s : 500ms});
+}
+
+TEST(HttpClient, ItWaitsLongerInAClusterWithRegions) {
+  const std::string answer = "HTTP/1.1 200 OK\r\n\r\n{}";
+  EXPECT_TRUE(ask("", answer, 1, 700ms, "token", {{{"europe", "asia"}, 2s}}).ok());
 }
 
 TEST(HttpClient, AnAnswerThatTricklesIsGivenUp) {

@@ -79,7 +79,7 @@ struct Books {
   service::AttackHistory history{""};
   service::ActionNotes notes;
   Groups groups;
-  std::shared_ptr<const std::vector<std::string>> names = std::make_shared<std::vector<std::string>>();
+  std::shared_ptr<const detect::Names> names = std::make_shared<const detect::Names>();
 };
 
 /// Ingresses that share the flows evenly, and an actor that looks at them from its alert on.

@@ -24,7 +24,7 @@ std::string unstamped(const std::string& text) {
 }  // namespace
 
 void migrate_revision(Revision::Parts& parts, const Json& rest) {
-  Places places;
+  NodePlaces places;
   for (const Json& move : rest.value("moves", Json::array())) {
     places[{move.at(0), move.at(1)}] = {move.at(4), move.at(5)};
   }

@@ -9,7 +9,10 @@ const SPAN_MS = 60_000;
 const OLDEST_PLOTTED_MS = 250;
 const ALERT_ROWS = 20;
 const LONGEST_PRESS_MS = 3000;
+const TIMES_USUAL_AGE = 10;
 const BAN_ROWS = 100;
+// With regions, a larger cluster shows only the nodes that are not well.
+const MOST_CARDS = 40;
 const COLOURS = ["#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00"];
 
 const samples = [];
@@ -23,6 +26,8 @@ let firstBan = 0;
 let freshness = null;
 let detection = null;
 let mayOrder = false;
+// In a cluster with regions, the age that distance alone gives totals.
+let usualAgeMs = 0;
 const losses = new Map();
 
 // Its message is for the operator. `status` is absent if the replica did not answer.
@@ -42,13 +47,15 @@ function age({ age_ms: ms }) {
   return ms < 1000 ? `${ms.toFixed(1)} ms` : `${(ms / 1000).toFixed(1)} s`;
 }
 
+const isCurrent = ({ fresh, age_ms: ms }) => fresh || (ms ?? Infinity) < usualAgeMs;
+
 function showState(bodyClass, tone, text) {
   document.body.className = bodyClass;
   Object.assign(byId("freshness"), { className: tone, textContent: text });
 }
 
 function showFreshness() {
-  const stale = freshness && !freshness.fresh ? `STALE, ${age(freshness)}. ` : "";
+  const stale = freshness && !isCurrent(freshness) ? `STALE, ${age(freshness)}. ` : "";
   const [loss] = losses.has(refuse) ? [losses.get(refuse)] : losses.values();
   if (loss) return showState("lost", "bad", `${loss.status ? stale : ""}No current data: ${loss.message}`);
   if (!freshness) return showState("lost", "", "");
@@ -58,7 +65,7 @@ function showFreshness() {
   // Totals are fresh too while no input counts anything.
   if (detection?.state === "blind") return showState("stale", "bad", `Detection is blind, and traffic may go uncounted${silent}`);
   const weak = detection && detection.state !== "full" ? `, but detection is ${detection.state}` : "";
-  return showState("", silent || weak ? "warn" : "good", `Fresh, ${age(freshness)}${weak}${silent}`);
+  return showState("", silent || weak ? "warn" : "good", `${freshness.fresh ? "Fresh" : "Current"}, ${age(freshness)}${weak}${silent}`);
 }
 
 // A prefix keeps its colour for as long as it is among those with the highest peaks.
@@ -93,7 +100,7 @@ function drawPlot(now) {
 
 function showTop(top) {
   const now = performance.now();
-  const recent = (top.age_ms ?? Infinity) <= OLDEST_PLOTTED_MS;
+  const recent = (top.age_ms ?? Infinity) <= OLDEST_PLOTTED_MS + usualAgeMs;
   samples.push({ time: now, recent, rates: new Map(top.prefixes.map((p) => [p.prefix, p.bits_per_s])) });
   while (samples[0].time < now - SPAN_MS) samples.shift();
   drawPlot(now);
@@ -104,7 +111,7 @@ function showTop(top) {
     swatch.style.background = colours.get(entry.prefix) ?? "";
     return keyed(entry.prefix, row("", element("span", "", swatch, entry.prefix), bits(entry), packets(entry)));
   });
-  fill("top", rows.length ? rows : [row("", top.fresh ? "No traffic" : "Unknown")]);
+  fill("top", rows.length ? rows : [row("", isCurrent(top) ? "No traffic" : "Unknown")]);
   freshness = top;
 }
 
@@ -253,7 +260,7 @@ function alertRow(alert, isLatest) {
     utc(alert.started),
     both(alert.peak),
     both(alert.limit),
-    largest(alert.ingresses, (part) => nameOf(part.replica)),
+    [alert.regions?.join(", "), largest(alert.ingresses, (part) => nameOf(part.replica))].filter(Boolean).join("\n"),
   );
 }
 
@@ -274,13 +281,29 @@ function nodeCard(node) {
   let [tone, text] = ["good", node.state];
   if (node.state !== "ready") tone = node.state === "starting" ? "warn" : "bad";
   else if (node.detection && node.detection.state !== "full") [tone, text] = [node.detection.sure ? "warn" : "bad", node.detection.state];
+  else if (node.current && !node.fresh) text = `current, ${age(node)}`;
   else if ("fresh" in node) [tone, text] = [node.fresh ? "good" : "warn", `${node.fresh ? "fresh" : "stale"}, ${age(node)}`];
   return element("li", tone, element("b", "", node.name ?? `${node.role} ${node.id}`), text);
 }
 
-function showCluster({ nodes, problems }) {
+function regionRow({ name, state, nodes, oldest_ms: oldestMs, paths }) {
+  const sum = (roles, field) => roles.reduce((total, role) => total + (nodes[role]?.[field] ?? 0), 0);
+  const ready = (...roles) => (sum(roles, "all") ? `${sum(roles, "ready")} of ${sum(roles, "all")}` : "");
+  const trips = paths.map((path) => `${path.to} ${path.heard ? `${Math.round(path.round_trip_ms)} ms` : "not heard"}`);
+  const counts = [ready("replica"), ready("switch", "leaf", "aggregator"), ready("witness")];
+  const oldest = oldestMs === null ? "" : age({ age_ms: oldestMs });
+  return keyed(name, row(state === "ready" ? "" : "bad", name, state.replace("_", " "), ...counts, oldest, trips.join(", ")));
+}
+
+function showCluster({ nodes, problems, regions = [], usual_age_ms: usualMs = usualAgeMs }) {
+  usualAgeMs = usualMs;
+  byId("map").hidden = regions.length === 0;
+  fill("regions", regions.map(regionRow));
+  const isInSoundRegion = (node) => regions.some((region) => region.name === node.region && region.state === "ready");
+  const isBrief = regions.length > 0 && nodes.length > MOST_CARDS;
+  const cards = isBrief ? nodes.filter((node) => node.state !== "ready" && isInSoundRegion(node)) : nodes;
   names = new Map(nodes.filter((node) => node.name).map((node) => [node.id, node.name]));
-  byId("nodes").replaceChildren(...nodes.map(nodeCard));
+  byId("nodes").replaceChildren(...cards.map(nodeCard));
   byId("problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
   byId("ready").textContent = nodes.length ? `${nodes.filter((node) => node.state === "ready").length} of ${nodes.length}` : "–";
 }
@@ -320,7 +343,8 @@ async function call(path, timeoutMs, posted) {
     response = await fetch(path, {
       ...(posted && { method: "POST", body: JSON.stringify(posted) }),
       headers: { Authorization: `Bearer ${token}` },
-      signal: AbortSignal.timeout(timeoutMs),
+      // The replica may ask far ones, in turn and on new connections.
+      signal: AbortSignal.timeout(timeoutMs + TIMES_USUAL_AGE * usualAgeMs),
     });
     body = await (response.headers.get("Content-Type")?.endsWith("pcap") ? response.blob() : response.json());
   } catch {

@@ -5,12 +5,15 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <map>
 #include <set>
 
+#include "detector/config/distance.hpp"
 #include "detector/config/roster.hpp"
 #include "detector/node/reports/agreement.hpp"
 #include "detector/node/reports/node_report.hpp"
+#include "detector/node/reports/region_survey.hpp"
 #include "protocol/base/silence.hpp"
 
 namespace tallycast::service {
@@ -69,8 +72,8 @@ void note_sampling(const Json& metrics, Json& slowest) {
 /// Sorts the nodes by what is wrong with them, so that one cause gives one line however many nodes share it.
 class Findings {
  public:
-  Findings(const Cluster& cluster, std::span<const std::string> inputs)
-      : cluster_(&cluster), inputs_(inputs), own_(ClusterDigests::of(cluster)) {}
+  Findings(const Cluster& cluster, std::span<const std::string> inputs, const RegionSurvey& regions)
+      : cluster_(&cluster), regions_(&regions), inputs_(inputs), own_(ClusterDigests::of(cluster)) {}
 
   void add(NodeName node, const Answer& answer) {
     const std::string_view state = state_of(answer);
@@ -97,7 +100,7 @@ class Findings {
       note(node, "Not caught up yet, so it takes no token. It needs two witnesses, and TCP to one of them.");
     } else if (state == "starting") {
       note(node, "Not caught up yet. If this lasts, check that UDP passes between it and the other nodes.");
-    } else if (!status.value("fresh", true)) {
+    } else if (!status.value("current", status.value("fresh", true))) {
       note(node, "Totals are stale. If this lasts, check the switches, the witnesses and the round trips to them.");
     }
     compare_files(node, status);
@@ -112,8 +115,11 @@ class Findings {
 
   [[nodiscard]] Problems problems() const {
     const Cluster& cluster = *cluster_;
-    Problems problems;
-    for (const auto& [place, nodes] : down_) {
+    Problems problems = regions_->problems();
+    for (auto [place, nodes] : down_) {
+      if (std::erase_if(nodes, std::bind_front(&RegionSurvey::explains_silence, regions_)); nodes.empty()) {
+        continue;
+      }
       const auto [role, shard] = place;
       const std::size_t all = cluster.nodes(role).size() / (shard ? cluster.shards : 1);
       problems.push_back(fmt::format("{}: No answer. {}{} To start it: tallycast {} --cluster FILE --id {}",
@@ -187,7 +193,11 @@ class Findings {
     });
   }
 
-  void note(NodeName node, const std::string& text) { notes_[text].push_back(node); }
+  void note(NodeName node, const std::string& text) {
+    if (!regions_->explains(node, text)) {
+      notes_[text].push_back(node);
+    }
+  }
 
   void note_other_file(NodeName node, std::string_view what, std::string_view remedy) {
     note(node,
@@ -196,6 +206,7 @@ class Findings {
   }
 
   const Cluster* cluster_;
+  const RegionSurvey* regions_;
   std::span<const std::string> inputs_;
   ClusterDigests own_;
   bool files_differ_ = false;
@@ -251,18 +262,23 @@ std::vector<std::uint16_t> missed_replicas(const Cluster& cluster, std::span<con
 }
 
 Json row_of(const Cluster& cluster, NodeName node, std::string_view state) {
-  return {{"role", name_of(node.role)},
-          {"id", node.id},
-          {"name", node.in(cluster).name.empty() ? Json() : Json(node.in(cluster).name)},
-          {"address", node.in(cluster).address},
-          {"state", state}};
+  Json row{{"role", name_of(node.role)},
+           {"id", node.id},
+           {"name", node.in(cluster).name.empty() ? Json() : Json(node.in(cluster).name)},
+           {"address", node.in(cluster).address},
+           {"state", state}};
+  if (!cluster.paths.empty()) {
+    row["region"] = node.in(cluster).region;
+  }
+  return row;
 }
 
 }  // namespace
 
 Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span<const Answer> answers,
               std::span<const std::string> inputs) {
-  Findings findings(cluster, inputs);
+  const RegionSurvey regions(cluster, nodes, answers);
+  Findings findings(cluster, inputs, regions);
   Json rows = Json::array();
   Json sampling;
   std::array<std::size_t, 2> by_basis{};
@@ -297,12 +313,16 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
   }
   const Agreement agreement = Agreement::of(cluster, nodes, answers);
   std::ranges::copy(agreement.problems, std::back_inserter(problems));
-  return {{"all_ready", all_ready},
-          {"all_agree", agreement.is_whole},
-          {"problems", problems},
-          {"sampling", std::move(sampling)},
-          {"time_base", {{"round_trips", by_basis[0]}, {"host_clocks", by_basis[1]}}},
-          {"nodes", std::move(rows)}};
+  Json health{{"all_ready", all_ready},
+              {"all_agree", agreement.is_whole},
+              {"problems", problems},
+              {"sampling", std::move(sampling)},
+              {"time_base", {{"round_trips", by_basis[0]}, {"host_clocks", by_basis[1]}}},
+              {"nodes", std::move(rows)}};
+  if (const std::optional<Duration> age = usual_age(cluster)) {
+    health.update({{"regions", regions.rows()}, {"usual_age_ms", milliseconds_json(age)}});
+  }
+  return health;
 }
 
 Json survey(const Client& client, std::span<const std::string> inputs) {

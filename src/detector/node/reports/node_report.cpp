@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <limits>
 #include <set>
 
@@ -12,6 +13,8 @@
 namespace tallycast::service {
 namespace {
 
+/// How add_clock_problem() begins.
+constexpr std::string_view kOfHostClock = "This host's clock";
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 std::set<std::string_view> causes_of(const NodeStatus& status) {
@@ -33,8 +36,9 @@ std::string label(std::string_view name, std::string_view value) {
 class Exposition {
  public:
   explicit Exposition(const NodeReport& report)
-      : labels_(fmt::format(R"(role="{}",id="{}"{}{})", name_of(report.status.role), report.status.id,
+      : labels_(fmt::format(R"(role="{}",id="{}"{}{}{})", name_of(report.status.role), report.status.id,
                             report.name.empty() ? "" : label("name", report.name),
+                            report.region.empty() ? "" : label("region", report.region),
                             report.shard ? label("shard", std::to_string(*report.shard)) : "")) {}
 
   void gauge(std::string_view name, std::string_view help, auto value, std::string_view labels = {}) {
@@ -66,6 +70,51 @@ void add_freshness(Exposition& out, const Freshness& freshness) {
   out.gauge("silent_publishers", "Replicas whose traffic is missing from the totals.",
             freshness.silent_publishers.size());
   out.gauge("holding_publishers", "Replicas that hold counts back.", freshness.holding_publishers.size());
+}
+
+/// Fresh, or older only by its distance.
+bool is_current(const Freshness& freshness, Duration usual_age) {
+  return freshness.fresh || (freshness.age && *freshness.age <= usual_age);
+}
+
+bool is_synchronised(const NodeStatus& status) {
+  return std::ranges::none_of(status.problems, [](const std::string& text) { return text.starts_with(kOfHostClock); });
+}
+
+void add_regions(Exposition& out, const NodeReport& report) {
+  const NodeStatus& status = report.status;
+  for (const RegionStatus& region : status.regions) {
+    out.gauge("region_heard", "1 if this node hears that region's switches and meters.", region.heard ? 1 : 0,
+              label("to", region.name));
+  }
+  for (const RegionStatus& region : status.regions) {
+    if (region.round_trip) {
+      out.gauge("region_round_trip_seconds", "The quickest recent round trip to a switch of that region.",
+                std::chrono::duration<double>(*region.round_trip).count(), label("to", region.name));
+    }
+  }
+  if (report.usual_age) {
+    out.gauge("clock_unsynchronised", "1 if this node dates traffic, and cannot go by its host's clock.",
+              is_synchronised(status) ? 0 : 1);
+  }
+  if (report.usual_age && report.freshness) {
+    out.gauge("current", "1 if an answer given now would be no older than the distances explain.",
+              is_current(*report.freshness, *report.usual_age) ? 1 : 0);
+  }
+}
+
+Json regions_json(const NodeReport& report, Duration usual_age) {
+  Json json{{"region", report.region}, {"regions", Json::array()}};
+  for (const RegionStatus& region : report.status.regions) {
+    json["regions"].push_back({{"name", region.name},
+                               {"heard", region.heard},
+                               {"cause", region.heard ? Json() : Json(region.cause)},
+                               {"round_trip_ms", milliseconds_json(region.round_trip)}});
+  }
+  if (report.freshness) {
+    json["current"] = is_current(*report.freshness, usual_age);
+  }
+  return json;
 }
 
 void add_detection(Exposition& out, const NodeReport& report) {
@@ -178,6 +227,9 @@ Json to_json(const NodeReport& report) {
   if (report.freshness) {
     json.update(to_json(*report.freshness));
   }
+  if (report.usual_age) {
+    json.update(regions_json(report, *report.usual_age));
+  }
   if (report.detects) {
     json["detection"] = detection_json(report);
     Json& lapses = json["lapses"] = Json::array();
@@ -208,6 +260,7 @@ std::string to_prometheus(const NodeReport& report, bool names_floods, const Gro
     add_freshness(out, *report.freshness);
     add_floods(out, report, names_floods);
   }
+  add_regions(out, report);
   if (report.detects) {
     add_detection(out, report);
   }

@@ -42,6 +42,9 @@ struct NodeReport {
   NodeStatus status;
   /// A replica's, if it has one.
   std::string name;
+  /// Both are empty in a cluster with no regions.
+  std::string region;
+  std::optional<Duration> usual_age;
   ClusterDigests digests;
   /// The number of the latest that it has taken.
   std::uint64_t revision = 0;
