@@ -7,9 +7,13 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from ipaddress import ip_address
+from typing import TYPE_CHECKING
 
-from harness import Cluster
 from packets import ethernet, udp
+
+# The tests of separate hosts use this module without pytest.
+if TYPE_CHECKING:
+    from harness import Cluster
 
 Collector = tuple[str, int]
 # An element, its size and its value.
@@ -109,7 +113,7 @@ def confirmed(draft: str) -> str:
     return draft.replace('"?" # ', "")
 
 
-def drafted(cluster: Cluster, send: Callable[[], object]) -> str:
+def drafted(cluster: "Cluster", send: Callable[[], object]) -> str:
     """What `exporters draft` prints. It calls `send` again and again while that listens."""
     with ThreadPoolExecutor(1) as pool:
         command = pool.submit(cluster.run, "exporters", "draft", "--seconds", 3)

@@ -8,6 +8,7 @@ endfunction()
 
 tallycast_hosts_test(partitions)
 tallycast_hosts_test(partitions sums)
+tallycast_hosts_test(regions)
 if(TALLYCAST_INSTALL)
   tallycast_hosts_test(deploy_guide)
 endif()

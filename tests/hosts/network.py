@@ -21,14 +21,14 @@ def shell(script, prefix=()):
 
 
 class Host:
-    def __init__(self, name, address):
+    def __init__(self, name, address, lan="lan"):
         self.name = name
         self.address = address
         holder = subprocess.Popen(["unshare", "--net", "--mount", "sleep", "infinity"])
         wait_for(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "sleep\n", f"the namespaces of {name}")
         self.pid = holder.pid
         self.enter = ["nsenter", "--net", "--mount", f"--target={holder.pid}", f"--wdns={Path.cwd()}"]
-        shell(f"ip link add name to-{holder.pid} master lan up type veth peer name eth0 netns {holder.pid}")
+        shell(f"ip link add name to-{holder.pid} master {lan} up type veth peer name eth0 netns {holder.pid}")
         self.run(f"ip link set lo up; ip address add {address}/24 dev eth0; ip link set eth0 up")
 
     def run(self, script):
