@@ -288,7 +288,9 @@ void Sector::list_at_any_rate(Key key, bool is_coarse, Time now) {
   }
   const Lane& lane = *lanes_[profile->window];
   if (const auto [first, last] = lane.bins_before; first <= last) {
-    for (std::int64_t page = lane.cells.first_window(first) / Cell::kWindows;
+    // The common time may have stepped by years during the round.
+    const std::uint64_t earliest = last - std::min<std::uint64_t>(last - first, kMaxWindow / kBin);
+    for (std::int64_t page = lane.cells.first_window(earliest) / Cell::kWindows;
          page <= lane.cells.last_window(last) / Cell::kWindows; ++page) {
       unreviewed_.push_back({key, true, page});
     }
