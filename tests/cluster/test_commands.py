@@ -125,4 +125,6 @@ def test_metrics_pass_promtool_and_hold_all_that_the_example_rules_use(up):
     used = set(re.findall(r"tallycast_\w+(?![\w.])", (rules / "alerts.yml").read_text()))
     # These have a series only for a flood or a weakness.
     used -= {"tallycast_alert", "tallycast_detection_weakened", "tallycast_detection_lapse_age_seconds"}
-    assert used and used <= set(re.findall(r"^tallycast_\w+", "".join(pages), re.MULTILINE))
+    # Only a cluster with regions has these, and tests/hosts/regions.py looks for them there.
+    regional = {"tallycast_region_heard", "tallycast_current", "tallycast_clock_unsynchronised"}
+    assert used and used - regional <= set(re.findall(r"^tallycast_\w+", "".join(pages), re.MULTILINE))

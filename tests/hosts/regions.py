@@ -57,7 +57,7 @@ def see_the_map(world: World) -> None:
             declared = ROUND_TRIPS.get((region["name"], path["to"])) or ROUND_TRIPS[path["to"], region["name"]]
             assert path["heard"] and path["round_trip_ms"] >= path["declared_ms"] == declared, region
     served = world.get(("aggregator", 0), "/metrics") + world.get("hkg1", "/metrics")
-    for name in re.findall(r"tallycast_\w+", (PACKAGING / "grafana/regions.json").read_text()):
+    for name in ["tallycast_current", *re.findall(r"tallycast_\w+", (PACKAGING / "grafana/regions.json").read_text())]:
         assert re.search(f'^{name}{{.*region="', served, re.MULTILINE), name
 
 
@@ -90,10 +90,10 @@ def lose_a_core_and_a_clock(world: World) -> None:
     core = world.nodes("america", ["switch", "aggregator"])
     world.stop(core)
     (mark := world.folder_of(world.host_of("mad1")) / "unsynchronised").touch()
+    wait_for(lambda: re.search(r"\ntallycast_clock_unsynchronised.* 1\n", world.get("mad1", "/metrics")), "its metric")
     health = await_status(world, IN_ORDER | {"america": "core_lost"})
     assert re.match(r"america: The core is lost.*\(1 to europe\)", health["problems"][0]), health["problems"]
     assert any(line.startswith("replica 1 (mad1): This host's clock is not") for line in health["problems"])
-    assert re.search("^tallycast_clock_unsynchronised.* 1$", world.get("mad1", "/metrics"), re.MULTILINE)
     mark.unlink()
     world.start(core)
     await_status(world, IN_ORDER)

@@ -27,7 +27,7 @@ bool starts_with_any(std::string_view text, std::span<const char* const> starts)
 
 double in_ms(Duration span) { return std::chrono::duration<double, std::milli>(span).count(); }
 
-Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
+Json number_or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 }  // namespace
 
@@ -36,16 +36,17 @@ RegionSurvey::RegionSurvey(const Cluster& cluster, std::span<const NodeName> nod
   if (places_.regions() == 1) {
     return;
   }
-  for (RegionId id = 0; id < places_.regions(); ++id) {
-    regions_.push_back({places_.name_of(id)});
+  regions_.resize(places_.regions());
+  for (const RegionId id : ids()) {
+    regions_[id].name = places_.name_of(id);
   }
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     add(nodes[i], answers[i]);
   }
-  for (RegionId id = 0; id < regions_.size(); ++id) {
+  for (const RegionId id : ids()) {
     regions_[id].state = state_of(id);
   }
-  for (RegionId id = 0; id < regions_.size(); ++id) {
+  for (const RegionId id : ids()) {
     if (regions_[id].state == State::kReady && !unheard_by(id).empty()) {
       regions_[id].state = State::kPartlyCut;
     }
@@ -126,12 +127,13 @@ std::vector<std::string> RegionSurvey::unheard_by(RegionId id) const {
 
 std::string RegionSurvey::describe_lost_core(const Region& region) {
   std::vector<std::string> turns;
+  turns.reserve(region.turned_to.size());
   for (const auto& [name, replicas] : region.turned_to) {
     turns.push_back(fmt::format("{} to {}", replicas, name));
   }
-  const char* const role = region.count(Role::kSwitch).ready == 0       ? "switches"
-                           : region.count(Role::kAggregator).ready == 0 ? "aggregators"
-                                                                        : "switches or aggregators";
+  const auto lacks = [&](Role role) { return region.count(role).ready == 0; };
+  const char* const beside_switches = lacks(Role::kAggregator) ? "aggregators" : "switches or aggregators";
+  const char* const role = lacks(Role::kSwitch) ? "switches" : beside_switches;
   return fmt::format("The core is lost, as none of its {} is heard. {}", role,
                      turns.empty() ? "No replica there hears another region, so floods that enter there are missed."
                                    : fmt::format("Its replicas have turned ({}), so floods are flagged later there.",
@@ -164,17 +166,18 @@ std::string RegionSurvey::trouble_of(RegionId id) const {
            "ports.";
   }
   const std::size_t witnesses = std::ranges::min(ready_witnesses_);
+  const char* const saves = witnesses == kWitnesses
+                                ? "Updates are still saved here."
+                                : "Updates are still saved here, but restart no witness until it is back.";
   return fmt::format(
       "Cut off or down: no node there answers, and no region here hears it. If it runs, it flags the "
       "floods that enter it. {}",
-      witnesses == kWitnesses ? "Updates are still saved here."
-      : witnesses == 2        ? "Updates are still saved here, but restart no witness until it is back."
-                       : "This side has fewer than two witnesses, so it holds its counts until the way is back.");
+      witnesses >= 2 ? saves : "This side has fewer than two witnesses, so it holds its counts until the way is back.");
 }
 
 std::vector<std::string> RegionSurvey::long_paths() const {
   std::vector<std::string> lines;
-  for (RegionId id = 0; id < regions_.size(); ++id) {
+  for (const RegionId id : ids()) {
     for (const auto& [other, hearing] : regions_[id].hears) {
       const double declared = in_ms(places_.round_trip(id, other));
       const bool is_first = id < other || !regions_[other].hears.contains(id);
@@ -191,7 +194,7 @@ std::vector<std::string> RegionSurvey::long_paths() const {
 
 std::vector<std::string> RegionSurvey::problems() const {
   std::map<std::string, std::vector<std::string>> sharing;
-  for (RegionId id = 0; id < regions_.size(); ++id) {
+  for (const RegionId id : ids()) {
     if (std::string text = trouble_of(id); !text.empty()) {
       sharing[std::move(text)].push_back(regions_[id].name);
     }
@@ -239,10 +242,10 @@ bool RegionSurvey::explains(NodeName node, std::string_view problem) const {
 Json RegionSurvey::rows() const {
   constexpr std::array kStates{"ready", "unreachable", "cut_off", "core_lost", "partly_cut"};
   Json rows = Json::array();
-  for (RegionId id = 0; id < regions_.size(); ++id) {
+  for (const RegionId id : ids()) {
     const Region& region = regions_[id];
     Json row{{"name", region.name},           {"state", kStates.at(raw(region.state))},
-             {"nodes", Json::object()},       {"oldest_ms", or_null(region.oldest_ms)},
+             {"nodes", Json::object()},       {"oldest_ms", number_or_null(region.oldest_ms)},
              {"turned_to", region.turned_to}, {"paths", Json::array()}};
     for (const auto& [role, count] : region.nodes) {
       row["nodes"][std::string(name_of(role))] = {{"ready", count.ready}, {"all", count.all}};
@@ -251,7 +254,7 @@ Json RegionSurvey::rows() const {
       if (other != id) {
         row["paths"].push_back({{"to", regions_[other].name},
                                 {"heard", hearing.heard},
-                                {"round_trip_ms", or_null(hearing.round_trip_ms)},
+                                {"round_trip_ms", number_or_null(hearing.round_trip_ms)},
                                 {"declared_ms", in_ms(places_.round_trip(id, other))}});
       }
     }

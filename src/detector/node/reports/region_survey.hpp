@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <string>
 #include <string_view>
@@ -54,6 +55,7 @@ class RegionSurvey {
     [[nodiscard]] bool misses(RegionId other) const { return hears.contains(other) && !hears.at(other).heard; }
   };
 
+  [[nodiscard]] auto ids() const { return std::views::iota(RegionId{0}, static_cast<RegionId>(regions_.size())); }
   [[nodiscard]] RegionId region_of(NodeName node) const { return places_.region_of(node_id(node.role, node.id)); }
   void add(NodeName node, const Answer& answer);
   /// All but kPartlyCut, which depends on the others' states.
