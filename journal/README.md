@@ -99,6 +99,18 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [background-copies](background-copies.md) | A node takes a change first, and stores its copy in the background. |
 | [witnesses-apart](witnesses-apart.md) | Witnesses that cannot hear each other overhear the Progress that the switches bring. |
 | [copied-folders](copied-folders.md) | A witness's folder records its inodes and birth times, so that a copy counts as lost. |
+| [sieve](sieve.md) | A spray's weights are added up in buckets, and only the heavy keys are sorted. An overloaded replica says so. |
+
+## Regions
+
+| file | decision |
+| --- | --- |
+| [planning-regions](planning-regions.md) | The operator states places and round trips, and `init` plans each region's core for ordinary servers. |
+| [regional-ways](regional-ways.md) | Each region has its own ways in the fast lane, and all share the hosts' time. |
+| [regional-sums](regional-sums.md) | Each region judges the world's sum, from the greatest of each region's growing sums. |
+| [saving-between-regions](saving-between-regions.md) | Switches import from each other, each region has a speaker, and credits and repairs cover a journey. |
+| [far-rollups](far-rollups.md) | Rollups have spare pages, and their sender, their pace and reads follow the distance. |
+| [operating-regions](operating-regions.md) | One declared distance enters every wait, and `status` names a cut once. |
 
 ## Speed
 
@@ -119,7 +131,9 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 
 | file | decision |
 | --- | --- |
-| [detector-view](detector-view.md) | `status` and `alerts` read the detector without stopping a lane. |
+| [carpets](carpets.md) | The fast thread only raises flags, another keeps the alerts while they are many, and the keys of a long list take turns. |
+| [what-holds-a-ban](what-holds-a-ban.md) | An ingress's report is told apart from its blindness, and a linger must fit the inputs. |
+| [rival-owners](rival-owners.md) | A replica with no witnesses learns through the fast lane that another may have its router, and stops flagging it. |
 | [input-snapshot](input-snapshot.md) | Reports read a snapshot, and never wait for a busy input. |
 | [sampling-noise](sampling-noise.md) | Each update states its sampling, and samples must prove a rate before it is flagged. |
 | [saying-when-blind](saying-when-blind.md) | Each weakness is reported by the part that knows it, with a bound on what a rate can lack. |

@@ -278,7 +278,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1166 | [When two hosts hold one ban, one runs its unban script twice](1166-unban-runs-twice-with-two-holders.md) | fixed |
 | 1171 | [After an outage, a restarted subscriber names nobody while publishers hold counts back](1171-resent-updates-pass-for-new.md) | fixed |
 | 1172 | [A replica that takes sums, near its switch and far from the aggregator, adopted no rollup](1172-sums-near-switch-far-from-aggregator.md) | partly fixed |
-| 1173 | [With every switch down, a distant replica that takes sums needs over 1 s to converge](1173-far-sums-converge-late-with-no-switch.md) | partly fixed |
+| 1173 | [With every switch down, a distant replica that takes sums needs over 1 s to converge](1173-far-sums-converge-late-with-no-switch.md) | fixed |
 | 1191 | [`reshard` and `renumber` fail across file systems](1191-reshard-across-file-systems.md) | fixed |
 | 1192 | [A witness accepts a folder from before a restore](1192-abandoned-history-merges.md) | fixed |
 | 1193 | [`status` says that updates are still saved while none is](1193-status-says-still-saved.md) | fixed |
@@ -305,8 +305,8 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1274 | [Spans of 20 to 100 ms hid short floods under a false sure rate](1274-spans-thin-floods-unreported.md) | fixed |
 | 1275 | [With the witnesses dead, a replica that takes some topics never gets what an aggregator has](1275-partial-replica-asks-no-aggregator.md) | fixed |
 | 1276 | [Retries with true times got innocent hosts banned after an outage](1276-dated-retries-ban-innocents.md) | fixed |
-| 1277 | [With two witnesses dead, a distant replica that takes sums needs over a second to converge](1277-far-tail-is-slow.md) | partly fixed |
-| 1278 | [After a cut between two distant sites, a replica beside its switch repairs slowly](1278-repair-from-a-far-site.md) | open |
+| 1277 | [With two witnesses dead, a distant replica that takes sums needs over a second to converge](1277-far-tail-is-slow.md) | fixed |
+| 1278 | [After a cut between two distant sites, a replica beside its switch repairs slowly](1278-repair-from-a-far-site.md) | partly fixed |
 | 1291 | [A dead mirror in a tunnel passed for live if the collector's own address was tracked](1291-dead-tunnel-passes-for-live.md) | fixed |
 | 1292 | [An interface that was down for under 500 ms lost a flood in silence](1292-short-flap-leaves-no-lapse.md) | fixed |
 | 1293 | [Clients' connections locked the actors out of an ingress](1293-clients-lock-actors-out.md) | fixed |
@@ -438,7 +438,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4006 | [Stale answers go unnamed under extreme load](4006-stale-answers-go-unnamed-under-extreme-load.md) | partly fixed |
 | 4007 | [A flood was missed after a leaf returned](4007-flood-missed-after-leaf-returned.md) | open |
 | 4008 | [A restarted replica lacks its routers' templates](4008-restarted-replica-lacks-its-routers-templates.md) | open |
-| 4009 | [Some replicas miss added variables and revisions](4009-some-replicas-miss-added-variables-and-revisions.md) | open |
+| 4009 | [Some replicas miss added variables and revisions](4009-some-replicas-miss-added-variables-and-revisions.md) | fixed |
 | 4010 | [One flood once gave two records](4010-one-flood-once-gave-two-records.md) | fixed |
 | 4011 | [A ban ends while its ingresses cannot be reached](4011-ban-ends-while-its-ingresses-cannot-be-reached.md) | assumption |
 | 4012 | [An exempt address is banned while witnesses are away](4012-exempt-address-banned-while-witnesses-away.md) | fixed |
@@ -450,13 +450,13 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4018 | [An unban withdraws the operator's own route](4018-unban-withdraws-operators-own-route.md) | fixed |
 | 4019 | [A starting replica saves traffic under another prefix](4019-starting-replica-saves-traffic-under-another-prefix.md) | fixed |
 | 4020 | [Several old folders turn saved totals back](4020-several-old-folders-turn-saved-totals-back.md) | fixed |
-| 4021 | [A full machine misses floods](4021-full-machine-misses-floods.md) | open |
+| 4021 | [A full machine misses floods](4021-full-machine-misses-floods.md) | partly fixed |
 | 4022 | [The fast thread waits for memory](4022-fast-thread-waits-for-memory.md) | partly fixed |
 | 4023 | [Short floods get no ban on a full host](4023-short-floods-get-no-ban-on-full-host.md) | open |
 | 4024 | [A far replica on a narrow link never catches up](4024-far-replica-on-narrow-link-never-catches-up.md) | partly fixed |
 | 4025 | [A fleet on small links does not recover](4025-fleet-on-small-links-does-not-recover.md) | partly fixed |
 | 4026 | [A replica is late to ask for a detour](4026-replica-late-to-ask-for-detour.md) | fixed |
-| 4027 | [Long intervals are reported long after a fault](4027-long-intervals-reported-long-after-fault.md) | open |
+| 4027 | [Long intervals are reported long after a fault](4027-long-intervals-reported-long-after-fault.md) | not a bug |
 | 4028 | [An overloaded machine flags floods after their end](4028-overloaded-machine-flags-floods-after-their-end.md) | assumption |
 | 4029 | [Replicas grow without bound in an overload](4029-replicas-grow-without-bound-in-overload.md) | fixed |
 | 4030 | [An overloaded benchmark counts totals that are too high](4030-overloaded-benchmark-counts-totals-too-high.md) | fixed |
@@ -474,7 +474,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4104 | [A backup from a witness that hears the others late lacks seconds that it claims](4104-backup-from-delayed-witness.md) | fixed |
 | 4105 | [A backup from a replica drops added variables, which then read as a fresh zero](4105-backup-from-replica-drops-variables.md) | fixed |
 | 4106 | [After two lost folders a variable vanishes in silence, and the next new one has its totals](4106-new-variable-inherits-lost-one.md) | fixed |
-| 4107 | [One count to a large variable aborts the witnesses, and again at every start](4107-growth-kills-every-witness.md) | partly fixed |
+| 4107 | [One count to a large variable aborts the witnesses, and again at every start](4107-growth-kills-every-witness.md) | fixed |
 | 4108 | [Beside a witness with a hung disk, one clean restart stops all saving](4108-stalled-witness-is-never-outlived.md) | fixed |
 | 4109 | [A witness with a full disk breaks the seal each time that it is started](4109-full-witness-breaks-the-seal.md) | fixed |
 | 4110 | [A replica with a hung disk stops taking changes of prefixes, and says that all is well](4110-hung-disk-stops-following.md) | fixed |
@@ -574,7 +574,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4405 | [A router that has once sent to each replica gets two owners for good when it sends to both](4405-two-reboots-two-owners.md) | fixed |
 | 4406 | [A source address that changes within 5 s of the first datagram leads to two owners for good](4406-early-address-change-two-owners.md) | fixed |
 | 4407 | [A replaced owner with no listener keeps its exporter for ever, with no report](4407-replaced-owner-never-releases.md) | fixed |
-| 4408 | [A replica that returns with an old folder doubles the totals, and causes a false flag](4408-old-folder-two-owners.md) | open |
+| 4408 | [A replica that returns with an old folder doubles the totals, and causes a false flag](4408-old-folder-two-owners.md) | fixed |
 | 4409 | [A `--force` that kept to the manual counts twice when the old owner starts before its link is back](4409-forced-owner-returns.md) | fixed |
 | 4410 | [After a restore, two replicas count the same samples](4410-restore-two-owners.md) | fixed |
 | 4411 | [Long after a restore, a router's next batch counts twice](4411-quiet-router-after-restore.md) | fixed |
@@ -607,7 +607,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4438 | [A clean stop drops what a replica has set aside for a handover, and exits with 0](4438-standby-stop-loses.md) | fixed |
 | 4439 | [Held counts that only one replica has are thrown away](4439-held-counts-dropped.md) | fixed |
 | 4440 | [Records that reach a new owner before their template are lost](4440-move-before-template-loses.md) | fixed |
-| 4441 | [A clean stop loses records that waited for a template, though the next owner had read them](4441-stop-loses-waiting-records.md) | open |
+| 4441 | [A clean stop loses records that waited for a template, though the next owner had read them](4441-stop-loses-waiting-records.md) | fixed |
 | 4442 | [Retiring a healthy owner loses and doubles samples, where a clean stop does neither](4442-retire-plain.md) | fixed |
 | 4443 | [An interface is not handed over if the same `apply` retires its reader](4443-retire-and-move-interface.md) | fixed |
 | 4444 | [An input whose only replica is retired is not read, and nothing says so](4444-retired-interface-unreported.md) | fixed |
@@ -990,7 +990,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | open |
 | 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | open |
 | 6703 | [A host's proof can rest on traffic from its exemption](6703-host-proof-reaches-into-exemption.md) | fixed |
-| 6704 | [A ban outlasts its linger under flow records, or after an actor's death](6704-ban-outlasts-short-linger.md) | open |
+| 6704 | [A ban outlasts its linger under flow records, or after an actor's death](6704-ban-outlasts-short-linger.md) | fixed |
 | 6705 | [An unknown publish can be saved in part](6705-unknown-publish-saved-in-part.md) | fixed |
 | 6720 | [With every leaf dead, nothing is saved, though the switches and witnesses run](6720-no-leaf-stops-saving.md) | fixed |
 | 6721 | [With over two switches, floods are missed though every node reaches a common switch](6721-signals-miss-the-common-switch.md) | fixed |
@@ -1019,7 +1019,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6900 | [A restore that is run again fails if a witness is about to restart](6900-restore-meets-a-restarting-witness.md) | fixed |
 | 6901 | [A rebuild can delete its own working copies, and fail](6901-rebuild-deletes-its-own-copies.md) | fixed |
 | 6940 | [The tests of the clock no longer needed a new keeper](6940-clock-tests-lost-their-ring.md) | fixed |
-| 6941 | [Huge counts of another variable crowd out the signals of a flood](6941-huge-counts-crowd-out-signals.md) | open |
+| 6941 | [Huge counts of another variable crowd out the signals of a flood](6941-huge-counts-crowd-out-signals.md) | fixed |
 | 6942 | [A witness answers all publishers at once when saving stops](6942-witness-answers-all-at-once.md) | open |
 | 6943 | [An ingress whose clock was far ahead stays unseen for as long](6943-clock-that-was-ahead.md) | open |
 | 6950 | [A ban outlasts its flood when its limit is replaced](6950-ban-outlasts-flood-when-limit-is-replaced.md) | fixed |
@@ -1029,9 +1029,9 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6971 | [Starved cores inflate a victim's peak](6971-starved-cores-inflate-a-peak.md) | fixed |
 | 6980 | [An sFlow record with a protocol above 255 is read as protocol 255](6980-sflow-protocol-above-255.md) | fixed |
 | 6981 | [A second `apply --prefixes` lets a split prefix be flagged for its earlier traffic](6981-second-apply-ends-the-first-ones-wait.md) | fixed |
-| 6982 | [Floods are missed while each aggregator is cut from another pair of switches](6982-aggregators-cut-from-different-switches.md) | open |
+| 6982 | [Floods are missed while each aggregator is cut from another pair of switches](6982-aggregators-cut-from-different-switches.md) | fixed |
 | 7001 | [After a spell of heavy loss, replicas that take sums need 5 to 10 s to converge on a sound network](7001-whole-rollup-crawls-after-loss.md) | fixed |
-| 7002 | [With the witnesses down, a replica that takes sums of a topic stays behind one that takes its updates](7002-listed-sums-stay-behind.md) | open |
+| 7002 | [With the witnesses down, a replica that takes sums of a topic stays behind one that takes its updates](7002-listed-sums-stay-behind.md) | fixed |
 | 7003 | [A witness that is cut from the other two never fills an old hole, and one hung disk then stops saving](7003-cut-witness-gets-no-answers.md) | fixed |
 | 7004 | [A replica that takes updates and reaches no witness stays behind peers that take sums](7004-updates-cut-from-witnesses-stay-behind.md) | fixed |
 | 7020 | [An equal route that the operator announces just after an unban is withdrawn](7020-route-after-unban-is-withdrawn.md) | fixed |
@@ -1045,7 +1045,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 7100 | [One victim with long flow records gets its whole prefix banned](7100-slow-records-of-victim-ban-prefix.md) | fixed |
 | 7101 | [A neighbour with longer flow records is taken into a spread flood's ban](7101-long-records-of-neighbour-widen-ban.md) | fixed |
 | 7110 | [One timed run on a busy host missed 106 floods](7110-floods-missed-on-a-busy-host.md) | partly fixed |
-| 8001 | [Floods are missed when two neighbouring switches fail together](8001-neighbouring-switches-fail-together.md) | open |
+| 8001 | [Floods are missed when two neighbouring switches fail together](8001-neighbouring-switches-fail-together.md) | fixed |
 | 8002 | [Traffic that crosses two routers counts twice, and its host is banned](8002-routers-in-series-count-twice.md) | fixed |
 | 8003 | [A router that measures both ways and states no direction counts twice](8003-both-ways-with-no-direction.md) | fixed |
 | 8101 | [A router that samples 1 in 1,000 is counted at 1 in 1](8101-interval-beside-population.md) | fixed |
@@ -1077,13 +1077,13 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 9351 | [An interface's long alternative name is refused, and a short one passes for another interface](9351-long-alternative-name-is-refused.md) | fixed |
 | 9352 | [A replica whose UDP port is translated is told to copy a file that is the same already](9352-translated-port-gets-a-useless-remedy.md) | fixed |
 | 9353 | [Two of 3,600 fresh seeds fail](9353-two-fresh-seeds-fail.md) | open |
-| 9401 | [A fresh answer lacks updates that a far switch has stamped](9401-far-stamps-missing-from-fresh.md) | open |
-| 9402 | [A replica that starts under an overloaded input and starved cores is not ready](9402-starved-replica-never-ready.md) | open |
+| 9401 | [A fresh answer lacks updates that a far switch has stamped](9401-far-stamps-missing-from-fresh.md) | fixed |
+| 9402 | [A replica that starts under an overloaded input and starved cores is not ready](9402-starved-replica-never-ready.md) | fixed |
 | 9403 | [After a restore, a host is banned by another limit than its group's](9403-restore-loses-groups-limit.md) | fixed |
 | 9404 | [A record stays active after its prefix is allowed](9404-record-outlasts-allow.md) | fixed |
-| 9405 | [A flood that ended under `alert_only` is banned when that is taken away](9405-ban-for-flood-under-alert-only.md) | partly fixed |
+| 9405 | [A flood that ended under `alert_only` is banned when that is taken away](9405-ban-for-flood-under-alert-only.md) | fixed |
 | 9406 | [A ban lasts 3.5 s too long when new rules take its flood's limit away](9406-ban-outlasts-its-removed-limit.md) | fixed |
-| 9407 | [A killed rebuild can leave a folder behind](9407-killed-rebuild-leaves-folder.md) | partly fixed |
+| 9407 | [A killed rebuild can leave a folder behind](9407-killed-rebuild-leaves-folder.md) | fixed |
 | 9451 | [Applied rules that are now refused stop replicas after an upgrade](9451-applied-short-window-stops-nodes.md) | fixed |
 | 9452 | [A shard that is restored alone keeps old versions of the others' prefixes](9452-restored-shard-keeps-old-prefix-versions.md) | fixed |
 | 9501 | [A restore that moved nodes lost the later rules of stopped nodes](9501-moved-restore-loses-later-rules.md) | fixed |
@@ -1091,15 +1091,29 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 9503 | [An accepted loss brought back a revoked token and old rules](9503-accepted-loss-revives-token.md) | fixed |
 | 9504 | [A repeated apply could confirm a revocation that a node lacked](9504-repeated-apply-confirms-revocation.md) | fixed |
 | 9551 | [An actor that is cut off widens a Flowspec rule to a blackhole](9551-cut-off-actor-widens-ban.md) | fixed |
-| 9552 | [A ban with a short linger lapses when its router falls silent](9552-ban-lapses-before-silence-shows.md) | open |
-| 9553 | [An actor that is removed while it is cut off keeps a ban after a confirmed unban](9553-removed-actor-keeps-ban.md) | open |
+| 9552 | [A ban with a short linger lapses when its router falls silent](9552-ban-lapses-before-silence-shows.md) | fixed |
+| 9553 | [An actor that is removed while it is cut off keeps a ban after a confirmed unban](9553-removed-actor-keeps-ban.md) | fixed |
 | 9601 | [Stored templates misread a router that restarted while its replica was down](9601-stored-templates-misread-a-restarted-router.md) | fixed |
 | 9602 | [A draft counts routers in series twice, and names neither](9602-draft-doubles-routers-in-series.md) | fixed |
-| 9603 | [A router that numbers its datagrams for each replica can count twice at a move](9603-own-numbers-count-twice-at-a-move.md) | open |
-| 9604 | [One stray datagram makes an ingress blind for 70 s](9604-stray-datagram-blinds-an-ingress.md) | open |
+| 9603 | [A router that numbers its datagrams for each replica can count twice at a move](9603-own-numbers-count-twice-at-a-move.md) | fixed |
+| 9604 | [One stray datagram makes an ingress blind for 70 s](9604-stray-datagram-blinds-an-ingress.md) | fixed |
 | 9651 | [The manual does not say that a growth can outlast a restore](9651-manual-omits-growth-through-restore.md) | fixed |
-| 9652 | [One lost datagram keeps its ingress's bans for 30 s more](9652-lost-datagram-prolongs-bans.md) | open |
+| 9652 | [One lost datagram keeps its ingress's bans for 30 s more](9652-lost-datagram-prolongs-bans.md) | fixed |
 | 9701 | [A very short burst is blamed on a neighbour near the limit](9701-short-burst-names-neighbour.md) | fixed |
 | 9702 | [Samples expire before their record has its turn](9702-samples-expire-before-their-record.md) | fixed |
-| 9703 | [Short sampled pulses have a peak that is a fifth too low](9703-sampled-pulses-have-low-peak.md) | open |
-| 9704 | [Thousands of floods on starved cores have extra records](9704-crowd-of-floods-has-extra-records.md) | open |
+| 9703 | [Short sampled pulses have a peak that is a fifth too low](9703-sampled-pulses-have-low-peak.md) | fixed |
+| 9704 | [Thousands of floods on starved cores have extra records](9704-crowd-of-floods-has-extra-records.md) | fixed |
+| 10001 | [Kestrel's whole load on a map fills the machine](10001-a-map-fills-the-machine.md) | open |
+| 10002 | [Lists are slow on the small side of a cut](10002-slow-lists-beyond-a-cut.md) | open |
+| 10201 | [An owner and its standby can both flag a router](10201-standby-and-owner-both-flag.md) | fixed |
+| 10202 | [Renaming a router, or closing its listener, loses the records that wait for a template](10202-renaming-loses-waiting-records.md) | fixed |
+| 10301 | [A router's rate doubles when two halves of the fast lane rejoin](10301-rate-doubles-when-halves-rejoin.md) | fixed |
+| 10401 | [A second lost core can hide a short flood](10401-second-lost-core-hides-flood.md) | open |
+| 10501 | [A partial subscriber names a publisher that held counts back as silent](10501-holder-named-silent.md) | fixed |
+| 10601 | [On lossy long paths, an answer's age can be two round trips more than light needs](10601-loss-ages-far-proofs.md) | open |
+| 10701 | [A large scan hides floods on hosts](10701-scan-of-hosts-hides-floods.md) | fixed |
+| 10801 | [A replica that loses a carpet's rises flags it over a second late](10801-lost-rises-wait-for-turns.md) | fixed |
+| 10901 | [A change of the paths was taken by no node, and reported by none](10901-paths-changed-unnoticed.md) | fixed |
+| 10902 | [A healthy far replica was called unwell](10902-far-replica-called-unwell.md) | fixed |
+| 10903 | [Waits for other nodes took a short round trip for granted](10903-waits-assume-short-paths.md) | fixed |
+| 10904 | [A meter takes all memory when the common time steps](10904-meter-runs-away-at-a-step-of-time.md) | fixed |
