@@ -217,6 +217,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 
 | file | decision |
 | --- | --- |
+| [detector-view](replaced/detector-view.md) | `status` and `alerts` read the detector without stopping a lane. **Replaced** by carpets. |
 | [cluster-identity](replaced/cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. **Replaced** by histories-and-marks. |
 | [many-meters](replaced/many-meters.md) | Four replicas metered for all. It was **removed**, because it could go blind in silence. |
 | [signal-time](replaced/signal-time.md) | Ticks were dated on two switches' clocks. **Replaced** by common-clock. |
@@ -291,3 +292,12 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [changed-tests-config](runs/changed-tests-config.md) | The tests that 0.10.0 removed or changed for the one configuration. |
 | [changed-tests-saving](runs/changed-tests-saving.md) | The tests that 0.10.0 removed or changed for copied folders and whole publishes. |
 | [changed-tests-paths](runs/changed-tests-paths.md) | The tests that 0.10.0 removed or changed for interfaces and paths. |
+| [changed-tests-0.11-bans](runs/changed-tests-0.11-bans.md) | The tests that 0.11.0 changed for bans. |
+| [changed-tests-0.11-routers](runs/changed-tests-0.11-routers.md) | The tests that 0.11.0 changed for routers. |
+| [changed-tests-0.11-lanes](runs/changed-tests-0.11-lanes.md) | The tests that 0.11.0 changed for the ways of regions. |
+| [changed-tests-0.11-meters](runs/changed-tests-0.11-meters.md) | The tests that 0.11.0 changed for the meters of regions. |
+| [changed-tests-0.11-saving](runs/changed-tests-0.11-saving.md) | The tests that 0.11.0 changed for saving between regions. |
+| [changed-tests-0.11-rollups](runs/changed-tests-0.11-rollups.md) | The tests that 0.11.0 changed for far rollups. |
+| [changed-tests-0.11-spray](runs/changed-tests-0.11-spray.md) | The tests that 0.11.0 changed for sprays. |
+| [changed-tests-0.11-carpet](runs/changed-tests-0.11-carpet.md) | The tests that 0.11.0 changed for carpets. |
+| [changed-tests-0.11-operators](runs/changed-tests-0.11-operators.md) | The tests that 0.11.0 changed for operating regions. |

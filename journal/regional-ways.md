@@ -3,7 +3,7 @@
 ## The problem
 
 Nothing in the fast lane knew where a node was. Replica r signalled through switches r and r + 1, wherever those stood, so an ingress 80 ms from the core learnt of its own flood after 191 to 265 ms.
-Two neighbouring switches that died together lost floods ([8001](bugs/8001-two-neighbouring-switches-fail.md)). The time was one switch's, so the sides of a cut had two, and a lopsided path moved it.
+Two neighbouring switches that died together lost floods ([8001](bugs/8001-neighbouring-switches-fail-together.md)). The time was one switch's, so the sides of a cut had two, and a lopsided path moved it.
 
 ## The ways
 
