@@ -12,3 +12,16 @@ A linger that an input cannot honour is now refused, so most of these tests coul
 | tests/history | The linger is 4 s, not 1 or 2, and 7 s with flow records. The slack after it is the same, and the doctored records are later by as much. The features' idle routers have no border ports, in place of an hour's `silent_after_ms`. |
 
 The scripts of bugs 9552, 9553, 9604 and 9652 left tests/open for tests/cluster/test_lingers.py and test_changed_rules.py.
+
+## Checked by another model
+
+By reading only.
+
+| test | as strict? |
+| --- | --- |
+| The renamed group | No. The wait outlasted the linger by 3 s, and now does by 2. A wait of 7 s restores it. |
+| The ban that waits for its ingress | Yes. The wait outlasts the linger by 0.5 s, as before. |
+| The sparsely sampled flood | No, of need. `Inquiry.ASparselySampledFloodIsOneAttackAndOneBanEvenWithNoLinger` still has no linger, without real processes. |
+| test_unread_keys.py | No. Its wait of 3 s was twice the linger, and is now shorter than it, so a wrong unban can pass. A wait of 5.5 s restores it. |
+| The dead actor | Yes. test_changed_rules.py demands the refusal without the option. |
+| tests/history | The bound is as strict, and the wait after the attacks grows with the linger. The waits after attacks under faults and in the features do not, so a late end has 3 to 6 s less of a run in which to show. `actor_away` still stays for 7 s, and 9 would keep its margin. |
