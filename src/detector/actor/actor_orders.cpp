@@ -21,11 +21,11 @@ constexpr Duration kJudgePatience = std::chrono::milliseconds(500);
 /// How often the register is read unasked. It is how orders pass between actors that cannot reach each other.
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 
-constexpr const char* kWitnesses = "witnesses";
+constexpr const char* kLackingWitnesses = "witnesses";
 
 CommandResult unconfirmed(CommandResult result, std::vector<std::string> lacking) {
   std::vector<std::string> actors = lacking;
-  const bool is_saved = std::erase(actors, kWitnesses) == 0;
+  const bool is_saved = std::erase(actors, kLackingWitnesses) == 0;
   std::vector<std::string> causes;
   if (!actors.empty()) {
     causes.push_back(fmt::format("{} {} not answered, and may keep the ban until back in touch",
@@ -172,7 +172,7 @@ std::vector<std::string> Actions::Actor::spread(Lock& lock, bool needs_every_act
   std::ranges::transform(actors, std::back_inserter(lacking),
                          [](std::uint16_t actor) { return fmt::format("replica {}", actor); });
   if (read_at_ < start) {
-    lacking.emplace_back(kWitnesses);
+    lacking.emplace_back(kLackingWitnesses);
   }
   return lacking;
 }
