@@ -25,7 +25,7 @@ def test_a_renamed_group_keeps_the_ban_of_a_flood_that_takes_long_to_prove(expor
         eventually(log.named)
         (tmp_path / "rules.toml").write_text(rules("renamed"))
         cluster.run("reload")
-        time.sleep(6)
+        time.sleep(7)
         assert (log.named(), log.named("unban")) == ([VICTIM], [])
         calm(flows)
         eventually(log.named, "unban")

@@ -80,7 +80,7 @@ def test_an_accepted_loss_ends_no_ban_and_no_count_at_an_added_prefix(up, output
         eventually(lambda: "refuse this node" in problems(ingress))
         with flooding(sample, added[1]) as second:
             eventually(lambda: len(bans(other)) == 2)
-            time.sleep(3)
+            time.sleep(5.5)
             assert "unban" not in outputs.logged() and len(bans(other)) == 2
     if shards == 2:
         sent = {prefix: (len(times) * 150_000, len(times) * 100) for prefix, times in zip(added, (first, second))}

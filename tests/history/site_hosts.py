@@ -365,7 +365,7 @@ class Faults:
         """It keeps its router, and stays away for longer than an unban takes to reach that. This is not in NAMES."""
         actor = ("replica", self.dice.choice([1, 2]))
         self.part([actor], [node for node in self.hosts.nodes if node != actor])
-        sleep(7)
+        sleep(9)
 
     def wait(self, _: Node) -> None:
         """Long enough for two witnesses to outlive the third."""

@@ -1,4 +1,6 @@
 // Replicas that take sums, far from the aggregators.
+#include <gtest/gtest-spi.h>
+
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -110,6 +112,33 @@ TEST(FarSums, BothKindsOfReplicaAgreeWithinASecondWhileTwoWitnessesAreDown) {
     sim.run_for(kRecoveryBound);
     EXPECT_TRUE(sim.hosts.process(kR0).audit()->agrees_with(*sim.hosts.process(kR1).audit())) << seed;
   }
+}
+
+/// With `site` 250 ms away, `dead` are killed as the traffic stops. Whether the far replica 0, which takes sums, is
+/// level with the near replica 1, which takes updates, a second later. Many runs are, so it tries up to 64.
+bool converges_from_afar(const std::set<NodeId>& site, const std::set<NodeId>& dead) {
+  constexpr std::array kPhases{50ms, 150ms, 250ms, 350ms, 0ms, 100ms, 200ms, 300ms};
+  return std::ranges::all_of(std::views::iota(0U, 64U), [&](unsigned run) {
+    const Duration phase = kPhases.at(run % kPhases.size());
+    Plan plan = many_pages(4, 1000);
+    plan.seed += run / kPhases.size();
+    plan.cluster.replicas[1].takes = Takes::kUpdates;
+    SumsScript sim(std::move(plan));
+    move_away(sim, site, 250ms);
+    sim.fabric.weather = {.loss = 0.01};
+    sim.run_for(5s + phase);
+    sim.world.publishing = false;
+    for (const NodeId node : dead) {
+      sim.hosts.kill(node);
+    }
+    sim.run_for(kRecoveryBound);
+    return sim.hosts.process(kR0).audit()->agrees_with(*sim.hosts.process(kR1).audit());
+  });
+}
+
+// A breach of P3 that is expected to fail: bug 1172 in journal/bugs.
+TEST(KnownIssues, SumsConvergeWithinASecondWithTheSwitchesAtTheGreatestDistance) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(converges_from_afar({kR0, kS0, kS1}, {})), "converges_from_afar");
 }
 
 /// The far replica 0 takes sums, and the near replica 1 takes updates. The seed picks the point of the rollups' cycle.

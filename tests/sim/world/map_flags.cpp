@@ -11,7 +11,7 @@ constexpr Duration kPromptFlag = 50ms;
 /// A flag that is later than this is a miss, whatever has failed.
 constexpr Duration kLastFlag = 1s;
 /// After a fault ends, a replica has this long to catch up, and its region to be used alone again.
-constexpr Duration kMended = 3s;
+constexpr Duration kMended = 1s;
 
 std::uint64_t percentile_us(std::vector<double> times, double share) {
   std::ranges::sort(times);

@@ -19,7 +19,8 @@ class SwitchProcess final : public Process {
  private:
   void on_sent(const Frame& frame) override {
     // A page that a replica has fetched may never have passed a switch before, and is copied as it is.
-    const bool is_fetched = frame.kind() == Kind::kRollup && frame.stamp().epoch == Epoch{};
+    const bool is_fetched =
+        !world_->plan.cluster.paths.empty() && frame.kind() == Kind::kRollup && frame.stamp().epoch == Epoch{};
     if (role_of(node()) == Role::kSwitch && !is_fetched &&
         (is_multicast(frame.kind()) || frame.kind() == Kind::kEcho)) {
       world_->histories[Frame::shard_of(frame.bytes())].on_stamped(Frame(world_->tap.read(frame.bytes())));
