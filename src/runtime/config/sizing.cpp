@@ -8,7 +8,8 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kMebibyte = std::size_t{1} << 20U;
-constexpr std::size_t kFewestReplicasForSums = 32;
+/// See journal/small-clusters.md.
+constexpr std::size_t kFewestReplicasForSums = 12;
 /// One can be restarted while another has failed.
 constexpr std::size_t kUsualAggregators = 3;
 /// What a busy ingress publishes in a second: 1,000 prefixes in each of 100 ticks.
