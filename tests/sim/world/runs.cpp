@@ -235,7 +235,9 @@ Plan plan_of(const bench::Scenario& scenario, bench::Traffic& traffic) {
   plan.inspections_per_read = 10;
   plan.window = scenario.detect.window;
   plan.threshold_gbps = scenario.detect.threshold_gbps;
-  plan.popular = traffic.popular(plan.threshold_gbps / 4, scenario.ticks() + 100);
+  // Ticks count from the world's beginning, and rankings also change while the cluster starts and the last flags come.
+  constexpr std::uint32_t kTicksAround = 10s / bench::kTick;
+  plan.popular = traffic.popular(plan.threshold_gbps / 4, scenario.ticks() + kTicksAround);
   plan.background = [&traffic](std::uint16_t replica, Time now, const auto& add) {
     for (const Entry& entry :
          traffic.draw(replica, static_cast<std::uint32_t>(now.time_since_epoch() / bench::kTick))) {
