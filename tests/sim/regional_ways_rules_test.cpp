@@ -267,6 +267,24 @@ TEST_P(RegionalWaysRules, TheNextRegionStandsInIfTheNearestIsLostToo) {
   sim.require_flags(sim.attack(kHome), kHome, 550ms);
 }
 
+TEST_P(RegionalWaysRules, ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook) {
+  for (const RegionId from : {kHome, kFar}) {
+    for (const Duration after : {0ms, 35ms, 70ms}) {
+      ThreeRegions sim;
+      sim.kill(kHome, {Role::kSwitch, Role::kAggregator});
+      sim.run_for(600ms + after);
+      // What is known of it is on its way to kNear as that dies, and has passed kHome before that is back.
+      const Key key = sim.attack(from);
+      sim.run_for(from == kHome ? 40ms : 130ms);
+      sim.kill(kNear, {Role::kSwitch, Role::kAggregator});
+      sim.run_for(from == kHome ? 30ms : 70ms);
+      sim.start(kHome, Role::kSwitch);
+      sim.start(kHome, Role::kAggregator);
+      sim.require_flags(key, kHome, 500ms);
+    }
+  }
+}
+
 TEST_P(RegionalWaysRules, NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndReturns) {
   ThreeRegions sim;
   sim.attack(sim.nodes(kHome, Role::kReplica), 0.9, 5s);
@@ -373,6 +391,24 @@ TEST_P(RegionalWaysRules, ARegionGoesOnWhenNoHostIsSynchronisedAnyMore) {
   }
   sim.run_for(20s);
   sim.require_flags(sim.attack({kR0}, 2, 100ms), kFar, 100ms);
+}
+
+TEST_P(RegionalWaysRules, ARegionThatKeptItsOwnTimeDuringACutRaisesNoFalseFlagAsThatHeals) {
+  ThreeRegions sim;
+  for (const NodeId node : sim.hosts.nodes()) {
+    sim.world.host_clocks.of(node).synchronised = sim.region_of(node) != kFar;
+  }
+  const Fabric::RuleId cut = sim.world.fabric.drop(sim.crossing() & [&sim](const Packet& one) {
+    return sim.region_of(one.from) == kFar || sim.region_of(one.to) == kFar;
+  });
+  sim.run_for(20s);
+  sim.world.scheduler.after(sim.world.dice.between(150ms, 300ms), [&] { sim.world.fabric.lift(cut); });
+  const NodeId drifted = sim.nodes(kFar, Role::kReplica).front();
+  sim.world.scheduler.after(400ms, [&] { sim.attack({drifted}, 4, 100ms, Key{1}); });
+  sim.move_a_crowd_between(kR0, drifted);
+  sim.require_flagged(Key{1}, kHome);
+  sim.run_for(300ms);
+  sim.require_flags(sim.attack(kHome), kFar, sim.prompt(kHome, kFar));
 }
 
 TEST_P(RegionalWaysRules, ARecordingRaisesNothingOnAMap) {

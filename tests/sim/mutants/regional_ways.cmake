@@ -18,3 +18,7 @@ mutant(news_is_acted_on_at_once ARoutersTwoOwnersAreNotAddedUpWhenACutOfRegionsH
        "now - changed >= kActedOn" "true")
 mutant(returns_at_once NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndReturns P8 fast/lane/ways.cpp
        "> timers::kRecovered" "> Duration{}")
+mutant(returned_core_covers ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook P8 fast/lane/ways.cpp
+       "now - contact.failed > timers::kTooOld" "true")
+mutant(keepers_agree ARegionThatKeptItsOwnTimeDuringACutRaisesNoFalseFlagAsThatHeals P8 fast/meter/meter.cpp
+       "exchange_->is_apart(*frame, arrival.now)" "false")

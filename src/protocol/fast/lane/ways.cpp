@@ -157,10 +157,17 @@ void SwitchWays::review_ways(Time now) {
   const auto is_among = [](const Ways& ways, const FastSource& source) {
     return std::ranges::count(std::span(ways.switches).first(ways.count), source.node) > 0;
   };
-  if (std::ranges::any_of(switches_, [&](const FastSource& one) { return is_among(before, one) && one.works(now); })) {
+  // A core that has just returned knows nothing of the time before, which only its stand-in has carried.
+  const auto has_steady = [&](const auto& holds) {
+    return std::ranges::any_of(cores_, [&](const Contact& contact) {
+      return now - contact.failed > timers::kTooOld &&
+             std::ranges::any_of(contact.switches, [&](const FastSource& one) { return holds(one) && one.works(now); });
+    });
+  };
+  if (has_steady([&](const FastSource& one) { return is_among(before, one); })) {
     // A way that has yet to answer may prove dead too.
-    const auto is_proved = [&](const FastSource& one) { return one.works(now) && one.owes_rises_from == kNever; };
-    stranded_at_ = std::ranges::any_of(switches_, is_proved) ? kNever : stranded_at_;
+    const auto is_proved = [](const FastSource& one) { return one.owes_rises_from == kNever; };
+    stranded_at_ = has_steady(is_proved) ? kNever : stranded_at_;
     return;
   }
   stranded_at_ = std::min(stranded_at_, now);

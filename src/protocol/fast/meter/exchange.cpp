@@ -20,6 +20,8 @@ constexpr std::size_t kSumsInTurn = 2400;
 constexpr std::size_t kMostTurnsAtOnce = 4;
 /// It outlasts the loss of a few reports.
 constexpr Duration kStrainStated = 4 * timers::kRound;
+/// By then its replicas have followed a meter to a new keeper, and what the old one dated is too old to count.
+constexpr Duration kKeeperSettles = timers::kFastSilence + timers::kTooOld;
 /// These two fit the smallest frame.
 constexpr std::size_t kMostLossyNamed = 64;
 constexpr std::size_t kMostSurveyed = 56;
@@ -92,6 +94,13 @@ Exchange::Exchange(const Cluster& cluster, const RegionMap& map, Standings& stan
       naming_(&naming),
       send_(std::move(send)),
       out_{.variable = variable} {}
+
+void Exchange::set_time(const CommonTime& common, Time now) {
+  const CommonTime before = std::exchange(common_, common);
+  if (before.basis != ClockBasis::kNone && before.era == common.era && before.keeper != common.keeper) {
+    settled_at_ = now + kKeeperSettles;
+  }
+}
 
 const SumsFrame* Exchange::admit(Bytes body, const SignalArrival& arrival) {
   if (body.size() < sizeof(out_.variable) || load<sizeof(out_.variable)>(body.data()) != out_.variable) {
@@ -226,6 +235,8 @@ void Exchange::send(RegionalReport report, RateReport part, Time now) {
 void Exchange::flush(Time now) {
   out_.made = Moment::of(now, common_);
   out_.began_us = out_.number == 0 ? out_.made.time_us : out_.began_us;
+  out_.keeper = common_.keeper;
+  out_.is_settled = now >= settled_at_;
   body_.clear();
   Writer{body_}(out_);
   send_(body_);

@@ -48,7 +48,11 @@ class Exchange {
 
   /// The table must outlive its use.
   void set_table(const Table& table) { table_ = &table; }
-  void set_time(const CommonTime& common) { common_ = common; }
+  void set_time(const CommonTime& common, Time now);
+  /// Its sums and this meter's cells may be dated by different keepers, which can have drifted apart by any amount.
+  [[nodiscard]] bool is_apart(const SumsFrame& frame, Time now) const {
+    return frame.keeper != common_.keeper || !frame.is_settled || now < settled_at_;
+  }
 
   /// The frame, if it is of this variable and is news. It is valid until the next call, and as long as the body.
   const SumsFrame* admit(Bytes body, const SignalArrival& arrival);
@@ -78,6 +82,7 @@ class Exchange {
   std::function<void(Bytes)> send_;
   const Table* table_ = nullptr;
   CommonTime common_;
+  Time settled_at_ = kLongAgo;
   Time sent_ = kLongAgo;
   Time swept_ = kLongAgo;
   /// The worst of late, and until when it is stated.

@@ -143,8 +143,9 @@ class RateMeter::State final : public SignalSink {
     if (frame == nullptr) {
       return;
     }
+    const bool is_apart = exchange_->is_apart(*frame, arrival.now);
     exchange_->read(*frame, arrival, [&](const SumsLabel& label, std::span<const RegionalSum> sums) {
-      if (const std::optional<Piece> piece = reception_->receive(label, arrival)) {
+      if (const std::optional<Piece> piece = reception_->receive(label, arrival, is_apart)) {
         note(*piece, sums.size(), arrival.now);
         intake_.add(*piece, sums);
       }
@@ -198,7 +199,7 @@ class RateMeter::State final : public SignalSink {
     }
     offset_ = arrival.common.offset;
     if (exchange_) {
-      exchange_->set_time(arrival.common);
+      exchange_->set_time(arrival.common, arrival.now);
     }
     return true;
   }

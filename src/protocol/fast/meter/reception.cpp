@@ -23,6 +23,8 @@ constexpr Duration kHarmlessBurst = 1ms;
 constexpr Duration kMostOverlap = 1500us;
 /// No clock that is of any use is this far ahead, and such a slice would push the present out of the cells.
 constexpr Duration kMostAhead = 300ms;
+/// The error of sums that another keeper has dated. They then weigh too little to do harm, whatever the true one is.
+constexpr Duration kErrorApart = 100ms;
 /// A window loses up to one interval at each end, and the weakest flood that is promised a flag can spare two of these.
 constexpr Duration kHarmlessInterval = 1300us;
 /// That flood is over its limit only after 22 ms, so a tick that is longer than this can take its flag past 50 ms.
@@ -137,7 +139,7 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   return pieces_;
 }
 
-std::optional<Piece> Reception::receive(const SumsLabel& label, const SignalArrival& arrival) {
+std::optional<Piece> Reception::receive(const SumsLabel& label, const SignalArrival& arrival, bool is_apart) {
   const Heading& heading = label.heading;
   Piece piece{.slice = {.first_bin = heading.first_bin, .interval_bins = heading.interval_bins},
               .sampling = heading.sampling,
@@ -145,13 +147,14 @@ std::optional<Piece> Reception::receive(const SumsLabel& label, const SignalArri
               .is_sum = !label.is_whole,
               .heading = heading};
   const Duration age = age_of(piece.slice, arrival);
-  const Duration error = microseconds(label.error_us);
+  const Duration error = std::max<Duration>(microseconds(label.error_us), is_apart ? kErrorApart : Duration{});
   if (!is_usable(age, arrival.common.error + error)) {
     return std::nullopt;
   }
   piece.end = arrival.now - std::max(age, Duration{});
   worst_clock_error_ = std::max(worst_clock_error_, error);
-  allow_for_clock(piece, heading.clock_class == ClockClass::kUnsure ? std::min(error, kGeneralClockError) : error);
+  const bool is_small = heading.clock_class == ClockClass::kUnsure && !is_apart;
+  allow_for_clock(piece, is_small ? std::min(error, kGeneralClockError) : error);
   // That is for each record of a signal to prove.
   piece.misdated = label.is_whole ? Duration{} : piece.misdated;
   return piece;

@@ -78,7 +78,7 @@ class Reception {
   /// The signal that was just received names a key otherwise than this node does.
   void note_misnamed(const SignalArrival& arrival) { ingresses_[arrival.publisher].misnamed.note(kBin, arrival.now); }
   /// The piece that another meter's sums make, with no records. Empty if they are too old.
-  std::optional<Piece> receive(const SumsLabel& label, const SignalArrival& arrival);
+  std::optional<Piece> receive(const SumsLabel& label, const SignalArrival& arrival, bool is_apart);
   /// By region. They cover the time since the last call. The errors are those of the clocks that other meters hear.
   std::vector<Review> review(Time now, std::span<const Duration> other_errors = {});
   /// The common clock has started anew.

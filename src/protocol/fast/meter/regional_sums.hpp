@@ -131,7 +131,12 @@ struct SumsFrame {
   std::uint64_t number = 0;
   std::vector<SumsRun> runs;
   std::vector<RegionalReport> reports;
-  static void fields(auto& io, auto& m) { io(m.variable, m.made, U48(m.began_us), U48(m.number), m.runs, m.reports); }
+  /// As in CommonTime, and whether the sender has had no other since the oldest traffic that it may still send.
+  std::uint16_t keeper = 0;
+  bool is_settled = true;
+  static void fields(auto& io, auto& m) {
+    io(m.variable, m.made, U48(m.began_us), U48(m.number), m.runs, m.reports, m.keeper, m.is_settled);
+  }
 };
 
 /// How a meter's keys are named between meters.
