@@ -13,15 +13,22 @@ In seed 758 nobody flagged one of 100 ms that entered by a replica which had tur
 
 ## Cause
 
-It is inferred from the runs' stories, and not confirmed. The replicas ended up at the restarted meter. That lacks the sums which other regions sent while it was down, and has no past rises to give.
+The datagrams of the two seeds show two causes.
+
+1. A replica made up for dead ways only if none of its ways worked. Its own core had just returned and so passed for one, and the third core got neither its signals nor a request for past rises. That is seed 758.
+2. A replica lost its own core, and turned to one that had restarted some 30 ms before. That meter lacked the sums which were sent while it was down, and so had no past rise to give. That is seed 387.
+
+Seed 22089 is probably a third. Two cores die within 8 ms, and a replica must try the second before the third. By then the rise may be over 650 ms old.
 
 ## Fix
 
-None yet. A meter that hears another's new run could send its large sums of the last 650 ms again, which the rule of the greatest makes harmless.
+The first is fixed: a core covers for no other until it has worked for 650 ms.
+
+The second is open. A meter that hears another's new run could send its large sums of the last 650 ms again, which the rule of the greatest makes harmless. That needs a bound, since a carpet leaves millions of rows to look through.
 
 ## Test
 
-The two seeds, on the commit that added this file. One lost core at a time missed nothing in those runs.
+`ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook`, and the mutant `returned_core_covers`. Seed 758 passes, and seeds 387 and 22089 still fail. One lost core at a time missed nothing in those runs.
 
 ## Cost
 

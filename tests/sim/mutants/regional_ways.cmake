@@ -20,5 +20,5 @@ mutant(returns_at_once NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndRe
        "> timers::kRecovered" "> Duration{}")
 mutant(returned_core_covers ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook P8 fast/lane/ways.cpp
        "now - contact.failed > timers::kTooOld" "true")
-mutant(keepers_agree ARegionThatKeptItsOwnTimeDuringACutRaisesNoFalseFlagAsThatHeals P8 fast/meter/meter.cpp
+mutant(sums_have_one_keeper ARegionThatKeptItsOwnTimeDuringACutRaisesNoFalseFlagAsThatHeals P8 fast/meter/meter.cpp
        "exchange_->is_apart(*frame, arrival.now)" "false")
