@@ -5,7 +5,7 @@ A model that had not written the regional fast lane looked for false and missed 
 ## What it found
 
 - [11101](../bugs/11101-sums-of-another-keeper.md), a false flag as a cut heals, is fixed.
-- [11102](../bugs/11102-a-popular-key-was-called-innocent.md), the flag of key 39029, was right. The checker was wrong.
+- [11102](../bugs/11102-a-popular-key-was-called-innocent.md), the flag of key 39029, was no false one. The checker was wrong.
 - Bug 10401 has two causes, of which one is fixed.
 
 ## What it ran
