@@ -48,7 +48,7 @@ class Connection:
             self.close()
         if not self.streams and self.node.process:
             try:
-                self.streams = await asyncio.open_connection("127.0.0.1", self.node.port)
+                self.streams = await self.node.connect()
                 self.life = self.node.life
             except OSError:
                 pass
@@ -102,10 +102,12 @@ class Clients:
         self.used: list[list[int]] = [[] for _ in range(count)]
         self.gap_s = count / rate
         self.publishing = True
+        self.widths = (0, 3, 6, 8)  # In bits, of the packets for the wide keys.
         self.states_times = True  # Releases before 0.7.0 refuse them.
         self.in_flight = 0
         self.seen_alerts: set[tuple[int, int, int]] = set()
         self.watched: list[Node] = []  # Replicas in trouble, which are read more often.
+        self.bounds_ms: list[int] = []  # Each read names one of these freshness bounds, or none for a 0.
 
     async def call(self, node: Node, path: str) -> tuple[Event, Event]:
         with contextlib.closing(Connection(node, self.token)) as connection:
@@ -129,7 +131,7 @@ class Clients:
         size = max(1, self.random.getrandbits(self.random.choice((11, 20, 33, 63))))
         shared = [(SHARED_KEY, 1)]
         if self.random.random() < WIDE_SHARE:
-            widths = self.random.sample((0, 3, 6, 8), 2)
+            widths = self.random.sample(self.widths, 2)
             keys = self.random.sample(WIDE_KEYS, self.random.randint(1, len(WIDE_KEYS)))
             shared += [(each, 1 + self.random.getrandbits(self.random.choice(widths))) for each in keys]
         shards = self.cluster.shards
@@ -167,9 +169,12 @@ class Clients:
 
     async def read(self, connection: Connection, keys: list[int], local: bool, strict: bool = False) -> Event | None:
         query = "&".join(f"prefix={prefix_of(key)}" for key in keys)
+        bound_ms = self.random.choice(self.bounds_ms) if self.bounds_ms else 0
+        query += f"&max_age_ms={bound_ms}" * bool(bound_ms)
         facts, answer = await connection.call(f"/v1/totals?{query}{'&source=local' * local}{'&require=fresh' * strict}")
         if facts["status"] == 200:
             facts.update(fresh=answer["fresh"], age_ms=answer["age_ms"], stale_shards=answer.get("stale_shards", []))
+            facts.update(bound_ms=bound_ms)
             facts.update(silent=answer["silent_publishers"], holding=answer["holding_publishers"])
             facts["totals"] = [[key_of(t["prefix"]), t["bytes"], t["packets"]] for t in answer["totals"]]
         if facts["status"] != NOT_SENT:

@@ -57,6 +57,9 @@ class Node:
     def backup(self) -> Path:
         return self.data.with_suffix(".old")
 
+    async def connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        return await asyncio.open_connection("127.0.0.1", self.port)
+
 
 def thread_files(pid: int, name: str) -> Iterator[tuple[str, str]]:
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):

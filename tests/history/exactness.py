@@ -184,7 +184,7 @@ def check_labels(facts: Facts, read: Event) -> Iterator[tuple[str, str]]:
             if not read["stale_shards"] or not asked.issuperset(read["stale_shards"]):
                 yield "P4 label", f"stale for the shards {read['stale_shards']}, with keys in {asked}"
         return
-    if read["age_ms"] is None or not 0 <= read["age_ms"] <= FRESH_MS:
+    if read["age_ms"] is None or not 0 <= read["age_ms"] <= (read.get("bound_ms") or FRESH_MS):
         yield "P4 label", f"fresh at age {read['age_ms']} ms"
     if 2 * len({*read["silent"], *read["holding"]}) > sum(node.startswith("replica") for node in facts.down):
         yield "P4 label", f"fresh with {read['silent']} silent and {read['holding']} holding counts back"

@@ -340,7 +340,7 @@ class Recording(unittest.IsolatedAsyncioTestCase):
             writer.close()
 
         async with await asyncio.start_server(cut_short, "127.0.0.1", 0) as server:
-            replica = Mock(id=0, life=1, port=server.sockets[0].getsockname()[1])
+            replica = Mock(id=0, life=1, connect=lambda: asyncio.open_connection(*server.sockets[0].getsockname()))
             cluster, connection = Mock(replicas=[replica], shards=1), Connection(replica, "token")
             call = asyncio.create_task(Clients(cluster, "token", range(OLD, NEW), 1, 1).publish(connection, OLD))
             with self.assertRaises(asyncio.CancelledError):
