@@ -12,3 +12,7 @@ By reading only.
 | `record_figures.py` left tests/open | Bugs 9703 and 9704 are fixed. `SampledPeaks` and the new `SeededRecords` tests try them in simulated time, without real processes. |
 | `shards_test.cpp`, `growth_test.cpp` and `answers_test.cpp` | Yes. They follow new signatures, and keep the cluster's own freshness bound. |
 | The benchmark's plan | It now declares a scenario's map to the cluster, as an operator would. The scenarios are unchanged. |
+
+## After that check
+
+The new test of a node that outgrows its memory failed once on a full machine. Its first publish got 504, while each node was taking 480 MB for the key. It now takes that outcome too, and then waits for the exact total of each publish. No other model has checked this.
