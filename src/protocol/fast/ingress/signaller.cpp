@@ -260,6 +260,11 @@ void Signaller::end_tick(const Ways& ways, Time now) {
   ways.send(context_->network, std::span(frames_).first(ways.common.basis == ClockBasis::kNone ? 0 : frame_count_));
 }
 
+std::uint32_t Signaller::marks_of(const Variable& variable) const {
+  return (ticks_ <= variable.omits_until ? Signal::kOmits : 0) | (ticks_ <= variable.lapsed_until ? Signal::kLapsed : 0) |
+         (ticks_ <= variable.untimed_until ? Signal::kUntimed : 0);
+}
+
 void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames) {
   const KeyLimits& limits = variable.limits;
   // With no limit, huge counts are no flood, and their frames could crowd out those of one.
@@ -276,10 +281,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   signal_.tick.largest_sample =
       static_cast<std::uint16_t>(std::min<std::uint32_t>(variable.largest_sample, UINT16_MAX));
   signal_.tick.frame = static_cast<std::uint8_t>(frame_count_);
-  signal_.interval_us = static_cast<std::uint32_t>(in_us(variable.counts.dating().longest)) |
-                        (ticks_ <= variable.omits_until ? Signal::kOmits : 0) |
-                        (ticks_ <= variable.lapsed_until ? Signal::kLapsed : 0) |
-                        (ticks_ <= variable.untimed_until ? Signal::kUntimed : 0);
+  signal_.interval_us = static_cast<std::uint32_t>(in_us(variable.counts.dating().longest)) | marks_of(variable);
   signal_.sums_digest = limits.sums().digest();
   std::tie(signal_.totals, signal_.lasting) = variable.counts.totals();
 

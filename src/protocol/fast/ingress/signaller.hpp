@@ -110,6 +110,7 @@ class Signaller {
   void set_budget();
   void set_afforded(Duration span);
   /// Appends the frames of one variable.
+  [[nodiscard]] std::uint32_t marks_of(const Variable& variable) const;
   void encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames);
   [[nodiscard]] Choice::Terms terms(std::size_t most_frames) const;
   Sieve::Terms sieve_terms();
