@@ -302,3 +302,6 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [changed-tests-0.11-spray](runs/changed-tests-0.11-spray.md) | The tests that 0.11.0 changed for sprays. |
 | [changed-tests-0.11-carpet](runs/changed-tests-0.11-carpet.md) | The tests that 0.11.0 changed for carpets. |
 | [changed-tests-0.11-operators](runs/changed-tests-0.11-operators.md) | The tests that 0.11.0 changed for operating regions. |
+| [outside-check-regions](runs/outside-check-regions.md) | A model that had not written it recorded requests under regional faults in 0.11.0. |
+| [outside-check-regional-flags](runs/outside-check-regional-flags.md) | A model that had not written it looked for false and missed flags on maps. |
+| [changed-tests-0.11-other](runs/changed-tests-0.11-other.md) | The other tests that 0.11.0 changed. |

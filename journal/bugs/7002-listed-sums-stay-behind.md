@@ -1,6 +1,6 @@
 # 7002. With the witnesses down, a replica that takes sums of a topic stays behind one that takes its updates
 
-Status: fixed
+Status: open
 
 ## Found by
 
@@ -21,9 +21,19 @@ The record of [bug 6006](6006-listed-topics-do-not-converge.md) states this limi
 
 ## Fix
 
-A replica that lists its topics now asks its peers for just their keys, and offers no others. The other keys of its segments can then be wrong, but nothing reads or offers them.
-It also no longer tells the witnesses that it holds all totals when its topics happen to touch every segment.
+One was considered in the code, and not built: to ask only for the keys of the replica's topics. The peer would then serve its snapshot, but the replica's vector would move on while the other keys of the same segments stayed old.
+A rollup carries only the low bits of each total, and is right only for a holder whose totals match its vector. So later rollups would leave those keys wrong, and `PeerTotals` offers whole segments to other replicas. That would turn a late total into a wrong one.
+
+A sound fix makes a replica that takes sums hold and offer only its topics' keys. That changes `RolledTotals`, its reads and its snapshots together, which was too much for the end of the round.
+
+Meanwhile, give replicas that list the same topics the same value of `takes`, or keep one that takes all topics. The replica also catches up when the witnesses return.
 
 ## Test
 
-`SpreadingRules.WithNoWitnessATakerOfOneTopicsSumsTakesTheTotalsOfATakerOfItsUpdates`, which failed without the fix.
+`tests/open/cases/core/listed_sums_stay_behind.py`.
+
+## A fix that was taken out
+
+Such a replica asked its peers for just its topics' keys, and offered no others, since the rest of its segments could then be wrong. That ended this bug.
+But `test_replicas_that_list_their_topics_stand_in_for_lost_witnesses` then failed: replicas that held the only copy of the totals no longer offered it for a backup. Saving data matters more than converging without witnesses.
+A right fix would ask for whole segments first, and offer less only after it has taken a narrower snapshot.

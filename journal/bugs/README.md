@@ -1031,7 +1031,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6981 | [A second `apply --prefixes` lets a split prefix be flagged for its earlier traffic](6981-second-apply-ends-the-first-ones-wait.md) | fixed |
 | 6982 | [Floods are missed while each aggregator is cut from another pair of switches](6982-aggregators-cut-from-different-switches.md) | fixed |
 | 7001 | [After a spell of heavy loss, replicas that take sums need 5 to 10 s to converge on a sound network](7001-whole-rollup-crawls-after-loss.md) | fixed |
-| 7002 | [With the witnesses down, a replica that takes sums of a topic stays behind one that takes its updates](7002-listed-sums-stay-behind.md) | fixed |
+| 7002 | [With the witnesses down, a replica that takes sums of a topic stays behind one that takes its updates](7002-listed-sums-stay-behind.md) | open |
 | 7003 | [A witness that is cut from the other two never fills an old hole, and one hung disk then stops saving](7003-cut-witness-gets-no-answers.md) | fixed |
 | 7004 | [A replica that takes updates and reaches no witness stays behind peers that take sums](7004-updates-cut-from-witnesses-stay-behind.md) | fixed |
 | 7020 | [An equal route that the operator announces just after an unban is withdrawn](7020-route-after-unban-is-withdrawn.md) | fixed |
@@ -1117,3 +1117,5 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 10902 | [A healthy far replica was called unwell](10902-far-replica-called-unwell.md) | fixed |
 | 10903 | [Waits for other nodes took a short round trip for granted](10903-waits-assume-short-paths.md) | fixed |
 | 10904 | [A meter takes all memory when the common time steps](10904-meter-runs-away-at-a-step-of-time.md) | fixed |
+| 11101 | [A region that had kept its own time raised false flags as a cut healed](11101-sums-of-another-keeper.md) | fixed |
+| 11102 | [The simulator called the busiest key innocent](11102-a-popular-key-was-called-innocent.md) | fixed |

@@ -18,3 +18,5 @@ By reading only.
 | The check of stamps | No. It also passes over unstamped pages in a cluster with no regions, where no switch may send one. The exception should need a path in the cluster. |
 | The script of 7002 | Its successor demands the total within the second of P3. |
 | Not listed: `AnswerOrder`, `RollupIntake`, `LostPages` and the mutant `pages_not_passed_on` | Yes. They follow new signatures and names. |
+
+The fix of 7002 was then taken out, so its script is back and that successor is gone.

@@ -80,27 +80,6 @@ TEST_P(SpreadingRules, WithNoWitnessATakerOfSumsTakesAPeersTotals) {
   }
 }
 
-// The topic ends within a segment, whose other keys the peer lacks.
-TEST_P(SpreadingRules, WithNoWitnessATakerOfOneTopicsSumsTakesTheTotalsOfATakerOfItsUpdates) {
-  Plan listing = with_sums(small_plan(2), 1);
-  listing.seed = GetParam();
-  listing.cluster.variables[0].topics = 2;
-  listing.cluster.replicas[0].takes = Takes::kUpdates;
-  for (const std::size_t index : {0, 1}) {
-    listing.cluster.replicas[index].serves_peers = false;
-    listing.topics[index] = {Topic{0}};
-  }
-  SumsScript sim(std::move(listing));
-  const Fabric::RuleId cut = sim.fabric.drop(to({kR1}));
-  sim.publish(kR0);
-  sim.publish(kR0, Key{63});
-  sim.run_for(500ms);
-  kill_all(sim, {kW0, kW1, kW2});
-  sim.fabric.lift(cut);
-  EXPECT_TRUE(sim.run_until([&] { return sim.total(kR1) == kCounts; }, kRecoveryBound));
-  sim.finish();
-}
-
 TEST_P(SpreadingRules, WithNoWitnessATakerOfUpdatesTakesTheTotalsOfATakerOfSums) {
   SumsScript sim(plan({kR1}));
   const Fabric::RuleId deaf = sim.fabric.drop(to({kR1}) & counts());

@@ -72,7 +72,7 @@ SumsTaker::SumsTaker(Context& context, const PublisherNews& publisher, Observer&
     }
     intake_.emplace(context, segments_, *totals_, PageSources(context, publisher.hub),
                     std::bind_front(&SumsTaker::on_adopted, this));
-    peers_.emplace(context, publisher.path, segments_, *totals_, topics, [this](Time now) {
+    peers_.emplace(context, publisher.path, segments_, *totals_, [this](Time now) {
       intake_->forget_all();
       on_advanced(true, now);
     });

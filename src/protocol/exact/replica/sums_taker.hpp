@@ -37,7 +37,7 @@ class SumsTaker {
   /// Of the rollups that the replica should subscribe to, as of the last poll.
   [[nodiscard]] const OwnTopicSet& wanted_topics() const { return wanted_topics_; }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
-  [[nodiscard]] bool takes_all() const { return topics_.empty(); }
+  [[nodiscard]] bool takes_all() const { return totals_ && totals_->takes_all(); }
   [[nodiscard]] const Segments& segments() const { return segments_; }
   /// These two describe its own totals.
   [[nodiscard]] Freshness freshness(Time now) const {

@@ -37,14 +37,22 @@ class RolledImage final : public ImageWork {
   std::size_t next_ = 0;
 };
 
-Scope scope_of(const Layout& layout, std::vector<Topic> topics) {
-  std::ranges::sort(topics);
-  topics.erase(std::ranges::unique(topics).begin(), topics.end());
+/// A variable's last segment stands for all that a growth adds.
+Scope scope_of(const Layout& layout, const Segments& segments, const RolledTotals& totals) {
   Scope scope;
-  for (const Topic topic : topics) {
-    scope.add({layout.variable_of(topic), layout.reach_of(topic).begin, layout.reach_of(topic).end});
+  for (std::size_t index = 0; index < segments.all().size(); ++index) {
+    if (const Segment& segment = segments.all()[index]; totals.takes(index)) {
+      const std::uint32_t end = segment.first_key + segment.keys;
+      const std::uint32_t reach = layout.reach_of(layout.catch_all(segment.variable)).end;
+      scope.add({segment.variable, segment.first_key, segments.holds(segment.variable, Key{end}) ? end : reach});
+    }
   }
-  return scope;
+  for (std::uint32_t variable = 0; variable < kMaxVariables; ++variable) {
+    if (totals.added[variable]) {
+      scope.add({variable, 0, layout.reach_of(layout.catch_all(variable)).end});
+    }
+  }
+  return totals.takes_all() ? Scope{} : scope;
 }
 
 /// Sorts it, and leaves out the lives of which it has nothing.
@@ -64,18 +72,18 @@ bool covers(const std::vector<UpdateId>& vector, const std::vector<UpdateId>& ot
 }  // namespace
 
 PeerTotals::PeerTotals(Context& context, const PathTimes& path, const Segments& segments, RolledTotals& totals,
-                       const std::optional<std::vector<Topic>>& topics, std::function<void(Time)> on_replaced)
+                       std::function<void(Time)> on_replaced)
     : context_(&context),
       path_(&path),
       totals_(&totals),
       on_replaced_(std::move(on_replaced)),
-      scope_(topics ? scope_of(context.layout, *topics) : Scope{}),
       server_(
-          context, [&segments, &totals] { return std::make_unique<RolledImage>(segments, totals); }, scope_),
-      client_(context, [&path] { return path; }, peers_, scope_) {}
+          context, [&segments, &totals] { return std::make_unique<RolledImage>(segments, totals); },
+          scope_of(context.layout, segments, totals)),
+      client_(context, [&path] { return path; }, peers_, scope_of(context.layout, segments, totals)) {}
 
 void PeerTotals::receive(NodeId from, const Frame& frame, bool has_caught_up, Time now) {
-  const bool serves = has_caught_up && (scope_.ranges.empty() || peers_.lists_topics(from));
+  const bool serves = has_caught_up && (totals_->takes_all() || peers_.lists_topics(from));
   if (frame.kind() == Kind::kVectorRequest && serves) {
     context_->with<VectorRequest>(frame, [&](const VectorRequest& request) {
       vectors_.serve(from, request, totals_->vector().positions(), now);

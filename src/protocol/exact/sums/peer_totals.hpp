@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <optional>
-#include <vector>
 
 #include "protocol/exact/repair/snapshots.hpp"
 #include "protocol/exact/repair/vectors.hpp"
@@ -13,14 +12,12 @@ namespace tallycast {
 
 /// Its totals are those of a vector of saved updates, so it serves them as a snapshot. It tells a witness
 /// what that does not know to be saved. While no witness is of use, it compares vectors with its peers,
-/// and takes the snapshot of one whose totals cover its own. That is right only for the topics that it lists, so it
-/// offers no other keys, even of the segments that it takes.
+/// and takes the snapshot of one whose totals cover its own.
 class PeerTotals {
  public:
-  /// The first four must outlive it. `topics` is as in ReplicaOptions. `on_replaced` is called when it has taken
-  /// another node's totals.
+  /// The first four must outlive it. `on_replaced` is called when it has taken another node's totals.
   PeerTotals(Context& context, const PathTimes& path, const Segments& segments, RolledTotals& totals,
-             const std::optional<std::vector<Topic>>& topics, std::function<void(Time now)> on_replaced);
+             std::function<void(Time now)> on_replaced);
 
   /// It ignores the kinds that do not concern it, and serves only if the replica `has_caught_up`.
   void receive(NodeId from, const Frame& frame, bool has_caught_up, Time now);
@@ -43,7 +40,6 @@ class PeerTotals {
   /// It stays empty, so that the vectors which come leave out no life.
   Streams no_streams_{0, 0};
   VectorExchange vectors_{*context_, no_streams_};
-  Scope scope_;
   SnapshotServer server_;
   SnapshotClient client_;
   /// The last node whose totals were further, and when that was seen.

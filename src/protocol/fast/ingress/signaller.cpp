@@ -261,7 +261,8 @@ void Signaller::end_tick(const Ways& ways, Time now) {
 }
 
 std::uint32_t Signaller::marks_of(const Variable& variable) const {
-  return (ticks_ <= variable.omits_until ? Signal::kOmits : 0) | (ticks_ <= variable.lapsed_until ? Signal::kLapsed : 0) |
+  return (ticks_ <= variable.omits_until ? Signal::kOmits : 0) |
+         (ticks_ <= variable.lapsed_until ? Signal::kLapsed : 0) |
          (ticks_ <= variable.untimed_until ? Signal::kUntimed : 0);
 }
 
