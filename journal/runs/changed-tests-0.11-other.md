@@ -16,3 +16,5 @@ By reading only.
 ## After that check
 
 The new test of a node that outgrows its memory failed once on a full machine. Its first publish got 504, while each node was taking 480 MB for the key. It now takes that outcome too, and then waits for the exact total of each publish. No other model has checked this.
+
+The mutant `any_first_answer` survived, since a replica no longer asks a witness that it knows to be stale. Its test stays, and the mutant now runs under a second one, in which the lagging witness still counts as current. The test of `init`'s aggregators follows the new default of twelve replicas. No other model has checked these either.

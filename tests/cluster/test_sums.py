@@ -184,8 +184,8 @@ def test_a_cluster_gains_and_loses_aggregators_and_keeps_its_totals(up):
 @pytest.mark.parametrize(
     "hosts, option, aggregators",
     [
-        (31, [], []),
-        (32, [], [1, 2, 3]),
+        (11, [], []),
+        (12, [], [1, 2, 3]),
         (32, ["--aggregators", "0"], []),
         (3, ["--aggregators", "127.0.0.8,127.0.0.9"], [8, 9]),
     ],

@@ -164,6 +164,21 @@ TEST_P(SumsRules, ARestartedReplicasFirstAnswerIsNotFromAWitnessThatLags) {
   sim.run_for(100ms);
 }
 
+// A replica does not ask a witness that it knows to be stale. Under this bound, the one that lags is still current.
+TEST_P(SumsRules, ARestartedReplicasFirstAnswerIsNotFromACurrentWitnessThatLags) {
+  Plan lenient = plan(2);
+  lenient.cluster.tuning.freshness_bound = 2s;
+  SumsScript sim(std::move(lenient));
+  sim.fabric.drop(to({kW1}) & counts());
+  sim.run_for(50ms);
+  sim.crash(kR1, Fate::kEmpty);
+  sim.hosts.start(kR1);
+  sim.fabric.drop(from({kW0, kW2}) & to({kR1}) & of_kind({Kind::kReply}) &
+                  [&sim](const Packet&) { return sim.ready(kR1); });
+  ASSERT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 3s));
+  sim.run_for(100ms);
+}
+
 TEST_P(SumsRules, AnAnswerIsAsOldAsItsQuery) {
   SumsScript sim(plan(2));
   for (int round = 0; round < 10; ++round) {

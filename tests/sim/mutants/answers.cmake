@@ -4,7 +4,7 @@ mutant(no_digest AReceiptThatCannotBeRebuiltProvesNothing P4 exact/ledger/stream
 # Reads.
 mutant(age_from_arrival AnAnswerIsAsOldAsItsQuery P4 exact/sums/reads.cpp "clock.earliest(standing.current_ns)"
        "now - Duration(standing.at_ns - standing.current_ns)")
-mutant(any_first_answer ARestartedReplicasFirstAnswerIsNotFromAWitnessThatLags P5 exact/sums/reads.cpp
+mutant(any_first_answer ARestartedReplicasFirstAnswerIsNotFromACurrentWitnessThatLags P5 exact/sums/reads.cpp
        "bool AnswerOrder::admit(const Answer& answer) {"
        "bool AnswerOrder::admit(const Answer& answer) { if (!last_) { last_ = {answer.source, answer.version, answer.obtained}; return true; }")
 mutant(earlier_version_answers AnAnswerThatIsOvertakenIsNotGiven P2 exact/sums/reads.cpp
