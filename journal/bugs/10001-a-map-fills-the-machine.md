@@ -9,6 +9,7 @@ The first runs of `world` and `continent` at full size, by two models.
 ## How it shows
 
 On 32 cores, `world` saved nothing in time and missed 34 of 146 floods at best. Its switches took 9.5 cores and its meters 7, where `kestrel` needs about 4 and 2.5. [The meters' entry](../regional-sums.md) has the runs.
+In [later runs](../runs/figures-0.11.0.md), `world` missed 51 of 146, with 16 unreported. `world-faults`, at half the load, missed 148 of 766 on a disturbed host.
 
 ## Cause
 

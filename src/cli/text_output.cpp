@@ -12,10 +12,8 @@ std::string grouped(std::uint64_t value) { return fmt::format("{}", fmt::group_d
 
 std::string describe_freshness(const service::Json& answer, const Cluster& cluster) {
   const service::Json& age = answer.at("age_ms");
-  std::string text = fmt::format("{}, {}",
-                                 answer.at("fresh") == true       ? "fresh"
-                                 : answer.value("current", false) ? "current"
-                                                                  : "STALE",
+  const char* const unproved = answer.value("current", false) ? "current" : "STALE";
+  std::string text = fmt::format("{}, {}", answer.at("fresh") == true ? "fresh" : unproved,
                                  age.is_null() ? "age unknown" : fmt::format("{:.1f} ms old", age.get<double>()));
   for (const auto& [field, words] :
        {std::pair{"silent_publishers", "silent"}, {"holding_publishers", "holding counts back"}}) {

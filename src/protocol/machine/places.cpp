@@ -97,8 +97,8 @@ Duration Places::longest_round_trip() const { return std::ranges::max(trips_); }
 
 std::vector<RegionId> Places::regions_from(RegionId from, Role role) const {
   std::vector<RegionId> found;
-  for (RegionId region = 0; region < regions(); ++region) {
-    if (!nodes_in(region, role).empty()) {
+  for (std::size_t index = 0; index < regions(); ++index) {
+    if (const auto region = static_cast<RegionId>(index); !nodes_in(region, role).empty()) {
       found.push_back(region);
     }
   }

@@ -11,7 +11,7 @@ namespace tallycast {
 PortProbe::PortProbe(const sockaddr_in& to, int type, in_addr source)
     : socket_(::socket(AF_INET, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)), type_(type) {
   const sockaddr_in own{.sin_family = AF_INET, .sin_addr = source};
-  if (source.s_addr != INADDR_ANY) {
+  if (socket_.fd() >= 0 && source.s_addr != INADDR_ANY) {
     std::ignore = ::bind(socket_.fd(), reinterpret_cast<const sockaddr*>(&own), sizeof own);
   }
   if (socket_.fd() < 0 ||
