@@ -284,6 +284,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [seeds-0.9.2](runs/seeds-0.9.2.md) | Fresh seeds on 0.9.2. |
 | [thirty-seeds](runs/thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
 | [figures-0.10.0](runs/figures-0.10.0.md) | Release 0.10.0 against 0.9.2, with `swamped` and the first runs on maps. |
+| [figures-0.11.0](runs/figures-0.11.0.md) | Shortened runs of 0.11.0 against 0.9.2, with sprays, carpets, a small cluster and maps. |
 | [changed-tests-last](runs/changed-tests-last.md) | The tests that changed after the first whole run of 0.10.0. |
 | [changed-tests-owners](runs/changed-tests-owners.md) | The tests that 0.10.0 removed or changed for routers' owners. |
 | [changed-tests-flows](runs/changed-tests-flows.md) | The tests that 0.10.0 removed or changed for the decoding of flows. |
