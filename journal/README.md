@@ -101,6 +101,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [copied-folders](copied-folders.md) | A witness's folder records its inodes and birth times, so that a copy counts as lost. |
 | [sieve](sieve.md) | A spray's weights are added up in buckets, and only the heavy keys are sorted. An overloaded replica says so. |
 | [small-clusters](small-clusters.md) | New clusters get aggregators and sums from 12 replicas on. |
+| [takers-steady-path](takers-steady-path.md) | Four changes to the path of a taker of updates were built, and **left out,** since no gain was shown and they crash. |
 
 ## Regions
 
