@@ -36,6 +36,8 @@ inline constexpr double kRateFloor = 0.6;
 inline constexpr double kNoFloor = 0x1p40;
 inline constexpr std::size_t kBusiestKeys = 100;
 inline constexpr std::size_t kReservedTracks = 4096;
+/// A meter reports the present rates of so many subjects at once, and of as many targets.
+inline constexpr std::size_t kMostPoliced = 4096;
 
 /// Whether either figure is above the limit's. A figure of zero in the limit means no limit.
 constexpr bool exceeds(const Rate& rate, const Rate& limit) {
@@ -61,6 +63,8 @@ constexpr Rate operator*(const Rate& rate, double factor) {
 struct RateLimit {
   Rate rate;
   Duration window = std::chrono::milliseconds(20);
+  /// Meters report the present rate of whatever is over it, so that every replica can drop its share of the excess.
+  bool polices = false;
   friend bool operator==(const RateLimit&, const RateLimit&) = default;
 };
 
@@ -289,7 +293,26 @@ struct RateSurvey {
   std::vector<KeyRate> busiest;
 };
 
-/// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey.
+/// Of a subject that is over a limit that polices, or has just been.
+struct PresentRate {
+  Subject subject{};
+  /// What it is offered, before any is dropped. Zero once that is under the limit.
+  Rate rate;
+  /// These two are as in RatePeak.
+  std::uint32_t name = 0;
+  RateTarget target;
+};
+
+struct PresentRates {
+  /// They are of the traffic just before then.
+  Time at;
+  std::vector<PresentRate> rates;
+  /// At the meter: some have changed enough to be worth waking the replicas for.
+  bool is_news = false;
+};
+
+/// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey, or
+/// present rates.
 struct RateReport {
   /// The aggregator that sent it, or else 0.
   std::uint16_t source = 0;
@@ -308,6 +331,7 @@ struct RateReport {
   std::optional<RateSurvey> survey;
   /// The rest of a list of over 1,024 subjects, sorted by key. These are on the list too.
   std::vector<BriefPeak> brief;
+  std::optional<PresentRates> present;
 };
 
 using RateCallback = std::function<void(const RateReport&, Time now)>;

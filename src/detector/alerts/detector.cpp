@@ -36,6 +36,7 @@ bool is_misnamed(const Alert& alert, const RuleTable& table) {
 
 Detector::Detector(DetectorOptions options)
     : variable_(options.variable),
+      on_present_(std::move(options.on_present)),
       table_(std::make_shared<const RuleTable>(std::move(options.rules), options.window)),
       flags_({options.max_alerts, options.reserved_tracks, std::move(options.on_alert), options.on_proof,
               std::move(options.clock), std::move(options.holds_back)}),
@@ -87,6 +88,12 @@ void Detector::on_rates(const RateReport& report, Time now) {
   }
   if (std::shared_ptr<const RuleTable>* const next = next_table_.take()) {
     follow(*next, now);
+  }
+  if (report.present) {
+    if (on_present_) {
+      on_present_(report, *table_, now);
+    }
+    return;
   }
   const Judgment& judgment = flags_.judge(report, *table_, book_.bar(), now);
   const bool is_for_keeper = wake_keeper_ && (flags_.size() > kFew || waiting_ > kFew || !report.brief.empty());

@@ -68,6 +68,8 @@ struct DetectorOptions {
   std::function<Time()> clock;
   /// Asked before each alert starts, which it may put off. It must be as short as `on_alert`.
   std::function<bool(const RatePeak&, Time now)> holds_back;
+  /// Gets the reports of present rates, and the rules to judge them by. It is called like `on_alert`.
+  std::function<void(const RateReport&, const RuleTable&, Time now)> on_present;
 };
 
 struct DetectorStats : RateMeterStats {
@@ -185,6 +187,7 @@ class Detector final {
   /// Gets the reports of its own meter.
   RateCallback take_own_ = std::bind_front(&Detector::on_rates, this);
   std::function<void(bool)> wake_keeper_;
+  decltype(DetectorOptions::on_present) on_present_;
   /// These four belong to the thread that gives reports.
   std::shared_ptr<const RuleTable> table_;
   Flags flags_;

@@ -36,7 +36,9 @@ class RuleTable {
   [[nodiscard]] std::vector<TargetLimit> target_limits() const;
   /// What the reports on targets are compared with. Null if there are no such rules.
   [[nodiscard]] const RuleTable* of_targets() const { return of_targets_.get(); }
-  [[nodiscard]] RateLimit general() const { return {rules_.fallback.limit, window(rules_.fallback)}; }
+  [[nodiscard]] RateLimit general() const {
+    return {rules_.fallback.limit, window(rules_.fallback), rules_.fallback.polices};
+  }
   /// For each window, shortest first, the rules with its lowest limits in bits and in packets. Each states its window.
   [[nodiscard]] const std::vector<Rule>& strictest() const { return strictest_; }
   /// Those for which the sure rate speaks: the default, or all rules for targets.

@@ -15,7 +15,7 @@ RateLimit limit_of(const Rule& rule, Duration window) {
   if (rule.hold < Duration::zero() || rule.hold > kMaxHold) {
     throw Error(fmt::format("rule '{}': the hold time must be from 0 to 7 days", rule.name));
   }
-  return {rule.limit, rule.window.value_or(window)};
+  return {rule.limit, rule.window.value_or(window), rule.polices};
 }
 
 std::vector<RateGroup> groups_of(const std::vector<GroupRule>& rules, Duration window) {

@@ -30,6 +30,8 @@ struct Rule {
   Duration hold = kDefaultHold;
   /// Absent: the detector's.
   std::optional<Duration> window;
+  /// As in RateLimit.
+  bool polices = false;
 
   /// Throws Error, naming the rule and the cause.
   void validate() const;

@@ -15,7 +15,7 @@ namespace tallycast {
 class PastRises {
  public:
   void keep(const RateReport& report, Time now) {
-    if (report.coverage || report.survey) {
+    if (report.coverage || report.survey || report.present) {
       return;
     }
     const auto first = report.peaks | std::views::take(kMostPeaks);

@@ -87,7 +87,19 @@ void RateSender::Queue::push(std::vector<Part> more) {
 }
 
 void RateSender::send(const RateReport& report, Time now) {
-  if (report.coverage || report.survey) {
+  if (report.present) {
+    // They have no name, since one meter's cannot stand in for another's. What is no news waits for a replica's tick.
+    std::vector<Part> parts;
+    for (Buffer& bytes : rates::encode(report, now)) {
+      parts.push_back({std::move(bytes), now});
+    }
+    if (report.present->is_news && present_news_.spend(1, now)) {
+      transmit(parts, Kind::kRates, 0, now);
+      transmit(parts, Kind::kRates, 1, now);
+    } else {
+      transmit(parts, Kind::kRatesLater, ++presents_made_, now);
+    }
+  } else if (report.coverage || report.survey) {
     lists_made_ += report.coverage ? 1 : 0;
     lists_.push(parts_of(report, lists_made_, now));
   } else if (RateReport& waiting = rises_[report.variable].waiting; waiting.peaks.empty()) {

@@ -69,6 +69,9 @@ class RateSender {
   Queue lists_{.burst = 16, .pause = std::chrono::milliseconds(2)};
   Time repeat_due_ = kNever;
   std::size_t lists_made_ = 0;
+  /// Present rates that keep changing must leave the switches' pace to the rises.
+  Budget present_news_{50, 24};
+  std::size_t presents_made_ = 0;
 };
 
 }  // namespace tallycast

@@ -280,7 +280,7 @@ bool Judge::list(RatePeak peak, bool may_rest, Time now) {
     listed.peak.regions |= peak.regions = suspect->second.regions(*map_);
   }
   if (const std::optional<Key> key = key_of(peak.subject);
-      counts_as_over && key && prompt_ && listing_.subjects().size() > crowd_ && may_rest &&
+      counts_as_over && key && prompt_ && listing_.subjects().size() > crowd_ && may_rest && !limit.polices &&
       limit.window <= kLongestRestingWindow && !(was_over && has_turn(peak.subject, kRoundsOfCycle))) {
     resting_.add(*key);
   }

@@ -74,12 +74,12 @@ class Judge {
   [[nodiscard]] bool remembers(Subject subject) const {
     return listing_.subjects().contains(subject) || suspects_.contains(subject) || inexact_.contains(subject);
   }
+  [[nodiscard]] bool is_over(Subject subject) const;
   /// It has been over its limit for so long that the sums which showed that have gone to the other regions.
   [[nodiscard]] bool is_old_flood(Subject subject) const;
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
  private:
-  [[nodiscard]] bool is_over(Subject subject) const;
   [[nodiscard]] bool has_turn(Subject subject, std::uint64_t turns) const {
     return (rounds_ + raw(subject)) % turns == 0;
   }

@@ -34,6 +34,8 @@ constexpr Duration kNewClock = std::chrono::milliseconds(50);
 constexpr std::size_t kWorkForCrew = 16'384;
 constexpr std::size_t kWorkOfReview = 8;
 constexpr std::size_t kWorkOfListed = 4;
+/// Gauges are read this long after the last tick that has some of a bin should have ended.
+constexpr Duration kWayOfSignal = std::chrono::milliseconds(3);
 /// Past this many, records do not wait for the end of the turn.
 constexpr std::size_t kMostWaiting = std::size_t{1} << 17U;
 
@@ -92,6 +94,8 @@ class RateMeter::State final : public SignalSink {
       surveys_.resize(exchange_ ? map.size() : 1);
     }
     reporter_.set_tuning(cluster.tuning);
+    gauge_lag_ = cluster.tuning.tick + kWayOfSignal;
+    gauge_turn_.far_bins = map.size() > 1 ? in_whole_bins(map.reach() + Tally::kSweep) / kBin : 0;
     take_table(kLongAgo);
   }
 
@@ -179,7 +183,7 @@ class RateMeter::State final : public SignalSink {
     }
     stats.draft() = {entries_, reporter_.listed(), sum_of_sectors([](Sector& one) { return one.judge().dropped(); })};
     stats.publish();
-    return std::min({in_round_ ? now : next_round_, sums_due, targets_.poll(now)});
+    return std::min({in_round_ ? now : next_round_, sums_due, read_gauges(now), targets_.poll(now)});
   }
 
   Replacement<std::shared_ptr<const Table>> tables;
@@ -225,6 +229,23 @@ class RateMeter::State final : public SignalSink {
       return exchange_->next_turn();
     }
     return sum_of_sectors([](Sector& one) { return one.tally().unswept(); }) > 0 ? exchange_->next_sweep() : kNever;
+  }
+
+  /// Returns when they are next due.
+  Time read_gauges(Time now) {
+    if (!table_->polices() || sum_of_sectors(&Sector::has_gauges) == 0) [[likely]] {
+      return kNever;
+    }
+    const std::int64_t end_bin = (now + offset_ - gauge_lag_).time_since_epoch() / kBin;
+    PresentRates present{.at = Time(kBin * end_bin) - offset_};
+    const Time due = present.at + kBin + gauge_lag_;
+    if (std::exchange(gauge_turn_.end_bin, end_bin) != end_bin) {
+      std::ranges::for_each(sectors_, [&](const auto& sector) { sector->read_gauges(gauge_turn_, present); });
+    }
+    if (!present.rates.empty()) {
+      reporter_.report_present(std::move(present), now);
+    }
+    return due;
   }
 
   /// The world's, once a period has ended. All regions' periods end together.
@@ -401,6 +422,9 @@ class RateMeter::State final : public SignalSink {
   Duration lateness_{};
   /// Until then, cells may lack counts whose intervals lie across bins.
   Time coarse_until_ = kLongAgo;
+  Duration gauge_lag_{};
+  /// The last.
+  Gauges::Turn gauge_turn_;
   /// Scratch space.
   Buffer agreed_;
   Buffer summed_;

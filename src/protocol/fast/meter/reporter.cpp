@@ -83,6 +83,10 @@ void Reporter::send(RateReport& report, Time now) const {
   for (KeyRate& busy : report.survey ? report.survey->busiest : std::span<KeyRate>{}) {
     busy.name = names_->of(busy.key);
   }
+  for (PresentRate& one : report.present ? report.present->rates : std::span<PresentRate>{}) {
+    const std::optional<Key> key = key_of(one.subject);
+    one.name = key ? names_->of(*key) : 0;
+  }
   options_->on_report(report, now);
 }
 
@@ -131,6 +135,12 @@ void Reporter::end_round(Time now) {
 void Reporter::report_survey(RateSurvey survey, Time now) {
   RateReport report = blank_report(now);
   report.survey = std::move(survey);
+  send(report, now);
+}
+
+void Reporter::report_present(PresentRates present, Time now) {
+  RateReport report = blank_report(now);
+  report.present = std::move(present);
   send(report, now);
 }
 

@@ -40,6 +40,7 @@ class Reporter {
   /// Reports the list, if it is due.
   void end_round(Time now);
   void report_survey(RateSurvey survey, Time now);
+  void report_present(PresentRates present, Time now);
 
  private:
   void note_samples(const Piece& piece);

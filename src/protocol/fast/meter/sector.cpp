@@ -58,6 +58,9 @@ void Sector::set_table(const Table& table, const Table* old, const SumKeys& sum_
     lanes_.push_back(kept != lanes.end() ? std::move(*kept) : std::make_unique<Lane>(window, room_));
     room_.reserved = 0;
   }
+  if (table.polices() != (gauges_ != nullptr)) {
+    gauges_ = table.polices() ? std::make_unique<Gauges>(room_) : nullptr;
+  }
 }
 
 void Sector::set_offset(Duration offset) {
@@ -68,6 +71,9 @@ void Sector::set_offset(Duration offset) {
 void Sector::forget_traffic() {
   std::ranges::for_each(lanes_, [](auto& lane) { lane->cells.forget_before(kNever, kNever); });
   judge_.forget_evidence();
+  if (gauges_) {
+    gauges_->forget_before(kNever);
+  }
   if (tally_) {
     tally_->forget();
   }
@@ -114,6 +120,12 @@ void Sector::take(const Intake& intake, Time now) {
 
 void Sector::add_batch(Piece piece, Time now) {
   piece.slice.records = Bytes(batch_).first(ingresses_.size() * DatedCounts::kBytes);
+  if (gauges_) [[unlikely]] {
+    gauges_->add(piece, [this](Key key) {
+      const Profile* const profile = identify(key).second;
+      return profile != nullptr && profile->limit.polices;
+    });
+  }
   if (table_->is_plain() && piece.misdated == Duration{}) {
     add(*lanes_.front(), piece, {&table_->general().scale, 1}, ingresses_, now);
   } else {
@@ -169,6 +181,9 @@ void Sector::begin_round(const Round& round, Time now) {
     if (lane->cells.take_overflow()) {
       judge_.listing().note({.floor = kNoFloor});
     }
+  }
+  if (gauges_) {
+    gauges_->forget_before(now + offset_ - timers::kTooOld);
   }
   if (tally_) {
     tally_->show(round.busiest);
@@ -270,6 +285,24 @@ void Sector::look(const Cells& cells, const Slice& slice, std::span<const Cells:
     seen[index] = true;
     cell->set_bar(judge_.look(sight_of(subject, *profile, *cell, page, first),
                               Suspect::Record::of(record, slice, ingresses[index], share), now));
+    gauge(record.key(), subject, *profile);
+  }
+}
+
+void Sector::gauge(Key key, Subject subject, const Profile& profile) {
+  if (profile.limit.polices && judge_.is_over(subject)) [[unlikely]] {
+    gauges_->open(key);
+  }
+}
+
+void Sector::read_gauges(const Gauges::Turn& turn, PresentRates& out) {
+  const auto find = [this](Key key) {
+    const auto [subject, profile] = identify(key);
+    const bool polices = profile != nullptr && profile->limit.polices;
+    return Gauges::Gauged{subject, polices ? &profile->limit : nullptr, judge_.is_over(subject)};
+  };
+  if (gauges_) {
+    gauges_->read(turn, find, out);
   }
 }
 
@@ -313,6 +346,7 @@ void Sector::review(std::size_t most, Time now) {
       const std::int64_t first = lane.cells.first_window(std::min(lane.bins.first, lane.bins_before.first));
       judge_.review(sight_of(subject, *profile, *cell, page, first), is_busiest, now);
       judge_.count(subject, lane.cells, *cell, page, now);
+      gauge(key, subject, *profile);
     }
   }
 }

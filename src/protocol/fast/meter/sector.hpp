@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/fast/meter/gate.hpp"
+#include "protocol/fast/meter/gauges.hpp"
 #include "protocol/fast/meter/intake.hpp"
 #include "protocol/fast/meter/judge.hpp"
 #include "protocol/fast/meter/sum_keys.hpp"
@@ -55,6 +56,10 @@ class alignas(64) Sector {
   /// As Tally::pick.
   void pick_sums(std::size_t most, bool sweeps, Time now);
 
+  [[nodiscard]] bool has_gauges() const { return gauges_ && !gauges_->is_idle(); }
+  /// As Gauges::read.
+  void read_gauges(const Gauges::Turn& turn, PresentRates& out);
+
   [[nodiscard]] Judge& judge() { return judge_; }
 
  private:
@@ -99,6 +104,8 @@ class alignas(64) Sector {
             Time now);
   [[nodiscard]] Judge::Sight sight_of(Subject subject, const Profile& profile, const Cell& cell, std::int64_t page,
                                       std::int64_t first) const;
+  /// Gives the key a gauge if it needs one.
+  void gauge(Key key, Subject subject, const Profile& profile);
   void list_at_any_rate(Key key, bool is_coarse, Time now);
 
   Division division_;
@@ -116,6 +123,8 @@ class alignas(64) Sector {
   std::vector<RegionalSum> sums_;
   /// In the order of Table::windows.
   std::vector<std::unique_ptr<Lane>> lanes_;
+  /// Null unless some limit polices.
+  std::unique_ptr<Gauges> gauges_;
   Gate gate_;
   /// Of this round and of the last.
   std::vector<Warm> warm_;

@@ -184,6 +184,12 @@ class TargetMeter::Run final : public rates::Naming {
     peak.target = loan->target;
   }
 
+  void name(PresentRate& one) const {
+    if (const LentKeys::Loan* const loan = keys_.find(key_of(one.subject).value_or(Key{}))) {
+      one = {.subject = subject_of(loan->target), .rate = one.rate, .target = loan->target};
+    }
+  }
+
   void report(const RateReport& of_keys, Time now) {
     report_ = of_keys;
     report_.limit = kUnitOfTargets;
@@ -194,7 +200,11 @@ class TargetMeter::Run final : public rates::Naming {
       std::ranges::sort(report_.peaks, {}, &RatePeak::subject);
       complete(*report_.coverage, now);
     }
-    if (report_.coverage || !report_.peaks.empty()) {
+    if (report_.present) {
+      std::ranges::for_each(report_.present->rates, [this](PresentRate& one) { name(one); });
+      std::erase_if(report_.present->rates, [](const PresentRate& one) { return !one.target; });
+    }
+    if (report_.coverage || report_.present || !report_.peaks.empty()) {
       outer_->on_report(report_, now);
     }
   }

@@ -21,6 +21,8 @@ constexpr std::size_t kMostIngresses = 5;
 constexpr std::size_t kUsualRiseBytes = 11;
 constexpr std::size_t kUsualListedBytes = 18;
 constexpr std::size_t kUsualBriefBytes = 4;
+/// That leaves room for the head, if each has the longest label.
+constexpr std::size_t kPresentInPart = (kMostPartBytes - 64) / (14 + kLongestTargetLabel);
 /// In a key of a survey: its name follows.
 constexpr std::uint32_t kNamed = 1U << 31U;
 
@@ -193,6 +195,11 @@ constexpr auto kLimitFields = [](auto& io, auto& limit) {
   io.exact(limit.rate.bits_per_s);
   io.exact(limit.rate.packets_per_s);
   io.window(limit.window);
+  if constexpr (std::is_const_v<std::remove_reference_t<decltype(limit)>>) {
+    io.present(limit.polices);
+  } else {
+    limit.polices = io.present(false);
+  }
 };
 
 void brief_fields(auto& io, auto& brief) {
@@ -310,6 +317,18 @@ void head_fields(auto& io, auto& report) {
       kRateFields(io, busy.rate);
     }
   });
+  optional_field(io, report.present, [&](auto& present) {
+    io.time(present.at);
+    for (auto& one : io.list(present.rates, kPresentInPart)) {
+      io.subject(one.subject);
+      if (one.subject >= kFirstTarget) {
+        io.target(one.target);
+      } else {
+        io.whole(one.name);
+      }
+      kRateFields(io, one.rate);
+    }
+  });
 }
 
 /// The peaks of a report that no part has yet. The full and the brief go together by subject.
@@ -372,6 +391,13 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
       survey.survey->busiest.pop_back();
     }
     parts.push_back(encode_head(survey));
+  }
+  for (auto rest = report.present ? std::span(report.present->rates) : std::span<const PresentRate>{}; !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), kPresentInPart));
+    RateReport part = head;
+    part.present = {report.present->at, {some.begin(), some.end()}};
+    parts.push_back(encode_head(part));
+    rest = rest.subspan(some.size());
   }
   head.coverage = report.coverage;
   const std::size_t room = kMostPartBytes - encode_head(head).size();

@@ -15,7 +15,7 @@ std::uint64_t digest_of(const RateQuery& query) {
   Writer write(text);
   const auto write_limit = [&](const RateLimit& limit) {
     write(std::bit_cast<std::uint64_t>(limit.rate.bits_per_s), std::bit_cast<std::uint64_t>(limit.rate.packets_per_s),
-          limit.window.count());
+          limit.window.count(), std::uint8_t{limit.polices});
   };
   write(query.min_samples, query.each.size());
   for (const RateGroup& group : query.each) {
@@ -75,6 +75,7 @@ Profile Table::make_profile(const RateLimit& limit, std::optional<std::uint32_t>
   if (window == windows_.size()) {
     windows_.push_back(length);
   }
+  polices_ = polices_ || limit.polices;
   return {.limit = limit, .scale = Scale::of(limit), .window = window, .group = group};
 }
 

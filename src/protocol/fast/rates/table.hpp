@@ -50,6 +50,8 @@ class Table {
   [[nodiscard]] const std::vector<Duration>& windows() const { return windows_; }
   /// Whether every key has the general limit, and there are no sums.
   [[nodiscard]] bool is_plain() const { return profile_of_.empty() && sums_.empty(); }
+  /// Whether any limit does.
+  [[nodiscard]] bool polices() const { return polices_; }
   [[nodiscard]] const KeyNames& names() const { return names_; }
   [[nodiscard]] unsigned min_samples() const { return min_samples_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
@@ -69,6 +71,7 @@ class Table {
   unsigned min_samples_;
   std::uint64_t digest_;
   unsigned block_bits_;
+  bool polices_ = false;
 };
 
 }  // namespace tallycast::rates

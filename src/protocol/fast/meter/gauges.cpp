@@ -1,0 +1,110 @@
+#include "protocol/fast/meter/gauges.hpp"
+
+#include <algorithm>
+
+namespace tallycast::rates {
+namespace {
+
+/// These bound a turn's work, and what every replica is sent. With all gauges in use, each is read every 160 ms.
+constexpr std::size_t kGaugesInTurn = 512;
+constexpr std::size_t kReadingsInTurn = 128;
+/// In bins: a reading is of the limit's window, within these bounds.
+constexpr std::int64_t kShortestReading = 2;
+constexpr std::int64_t kLongestReading = 10;
+/// In bins: how often a steady reading is repeated, and for how long a gauge goes on saying that its flood is over.
+constexpr std::int64_t kReadingEvery = 4;
+constexpr std::int64_t kGaugeLingers = 20;
+/// A rate has changed if it differs by this factor.
+constexpr double kChangeOfRate = 1.15;
+
+bool is_far_above(double one, double other) { return one > kChangeOfRate * other; }
+
+}  // namespace
+
+Gauges::Gauges(Cells::Room room) : sector_bits_(room.skipped_bits), bins_(kBin, room) { bins_.set_bars(1, 1); }
+
+void Gauges::add(const Piece& piece, absl::FunctionRef<bool(Key)> is_policed) {
+  // Samples, and counts that are dated worse than by their tick, say too little of the present.
+  Slice slice = piece.slice;
+  if (piece.sampling > 1 || slice.interval_bins > kBinsInSlice) {
+    return;
+  }
+  slice.interval_bins = std::min<std::uint16_t>(slice.interval_bins, 1);
+  for (std::size_t index = 0; index < piece.slice.size();) {
+    records_.clear();
+    for (; index < piece.slice.size() && records_.size() < Cells::kBatch * DatedCounts::kBytes; ++index) {
+      if (is_policed(piece.slice[index].key())) {
+        Writer{records_}(piece.slice[index].word());
+      }
+    }
+    slice.records = records_;
+    const Scale none;
+    bins_.add(slice, {&none, 1}, false);
+  }
+}
+
+void Gauges::open(Key key) {
+  if (keys_.size() < (kMostPoliced >> sector_bits_) && keys_.insert(key).second) {
+    gauges_.push_front({key});
+  }
+}
+
+Rate Gauges::mean(Key key, std::int64_t end, std::int64_t bins) const {
+  Amount sum;
+  const std::int64_t after = bins_.last_window(end);
+  for (std::int64_t bin = after - bins; bin < after;) {
+    const Cell* const cell = bins_.find(key, bin / Cell::kWindows);
+    const std::int64_t stop = std::min(after, ((bin / Cell::kWindows) + 1) * Cell::kWindows);
+    for (; cell != nullptr && bin < stop; ++bin) {
+      sum.add(cell->sums.at(bin % Cell::kWindows), 1);
+    }
+    bin = stop;
+  }
+  return rate_of(sum, kBin * bins);
+}
+
+/// A whole window evens out bursts. But it is slow to show a change, so then the last bins count if they go further.
+Rate Gauges::present(Key key, const RateLimit& limit, std::int64_t end) const {
+  const std::int64_t bins = std::clamp(in_whole_bins(limit.window) / kBin, kShortestReading, kLongestReading);
+  const Rate whole = mean(key, end, bins);
+  const double times = share_of(whole, limit.rate);
+  if (times <= 1) {
+    return {};
+  }
+  const Rate last = mean(key, end, kShortestReading);
+  const double before = share_of(mean(key, end - bins, bins), limit.rate);
+  const bool is_changing =
+      share_of(last, limit.rate) > times ? is_far_above(times, before) : is_far_above(before, times);
+  return is_changing ? last : whole;
+}
+
+void Gauges::read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, PresentRates& out) {
+  const std::size_t most = out.rates.size() + (kReadingsInTurn >> sector_bits_);
+  for (std::size_t left = std::min(gauges_.size(), kGaugesInTurn >> sector_bits_); left > 0 && out.rates.size() < most;
+       --left, gauges_.pop_front()) {
+    Gauge gauge = gauges_.front();
+    const auto [subject, limit, is_over] = find(gauge.key);
+    gauge.last_over = is_over || gauge.last_over == 0 ? turn.end_bin : gauge.last_over;
+    if (limit == nullptr || std::abs(turn.end_bin - gauge.last_over) > kGaugeLingers) {
+      keys_.erase(gauge.key);
+      continue;
+    }
+    Rate rate = is_over ? present(gauge.key, *limit, turn.end_bin) : Rate{};
+    if (is_over && turn.far_bins > 0) {
+      rate = highest(rate, present(gauge.key, *limit, turn.end_bin - turn.far_bins));
+    }
+    const double times = std::max(share_of(rate, limit->rate), 1.0);
+    const bool is_news = is_far_above(times, gauge.times) || is_far_above(gauge.times, times);
+    // It is reported again in the next turn, which outlasts a loss. Otherwise all meters report the same turns.
+    if (is_news || turn.end_bin >= gauge.due || gauge.due > turn.end_bin + kReadingEvery) {
+      out.is_news = out.is_news || is_news || (gauge.is_unconfirmed && times > 1);
+      gauge.is_unconfirmed = is_news;
+      gauge.due = is_news ? turn.end_bin + 1 : ((turn.end_bin / kReadingEvery) + 1) * kReadingEvery;
+      gauge.times = times;
+      out.rates.push_back({subject, rate});
+    }
+    gauges_.push_back(gauge);
+  }
+}
+
+}  // namespace tallycast::rates

@@ -1,0 +1,74 @@
+// Reads the present rates of the subjects that are policed.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <vector>
+
+#include "protocol/fast/meter/cells.hpp"
+#include "protocol/fast/meter/reception.hpp"
+
+namespace tallycast::rates {
+
+/// A rise says only that a limit has been passed, and a list gives the peak of 200 ms. Policing needs the rate of the
+/// last few bins. So the traffic under a limit that polices is also kept bin by bin, and a subject that is over such a
+/// limit gets a gauge, which is read after every bin.
+class Gauges {
+ public:
+  /// Which bins are read.
+  struct Turn {
+    /// They end before this one, since nearly all signals up to there have come.
+    std::int64_t end_bin = 0;
+    /// The other regions' sums are so many bins later.
+    std::int64_t far_bins = 0;
+  };
+  struct Gauged {
+    Subject subject{};
+    /// Null unless its limit polices.
+    const RateLimit* limit = nullptr;
+    /// By the judge, who has the proof.
+    bool is_over = false;
+  };
+
+  /// It is one of 2^`room.skipped_bits`, and has its share of each bound.
+  explicit Gauges(Cells::Room room);
+
+  /// Takes the records of the keys for which `is_policed`.
+  void add(const Piece& piece, absl::FunctionRef<bool(Key)> is_policed);
+  /// As in Cells.
+  void forget_before(Time useful) { bins_.forget_before(useful, useful); }
+
+  /// Gives the key a gauge, if it has none and there is room.
+  void open(Key key);
+  [[nodiscard]] bool is_idle() const { return gauges_.empty(); }
+  /// Appends the readings that are due.
+  void read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, PresentRates& out);
+
+ private:
+  struct Gauge {
+    Key key{};
+    /// The last that was reported, in multiples of the limit and at least 1.
+    double times = 1;
+    /// That was a change.
+    bool is_unconfirmed = false;
+    /// These two are bins. A new gauge has neither.
+    std::int64_t due = 0;
+    std::int64_t last_over = 0;
+  };
+
+  /// The mean of so many bins before `end`.
+  [[nodiscard]] Rate mean(Key key, std::int64_t end, std::int64_t bins) const;
+  /// Zero unless it is over the limit.
+  [[nodiscard]] Rate present(Key key, const RateLimit& limit, std::int64_t end) const;
+
+  unsigned sector_bits_;
+  Cells bins_;
+  Buffer records_;
+  /// The next to be read comes first.
+  std::deque<Gauge> gauges_;
+  absl::flat_hash_set<Key> keys_;
+};
+
+}  // namespace tallycast::rates
