@@ -71,6 +71,16 @@ ingest::Mirror read_mirror(Section& section) {
   return mirror;
 }
 
+ingest::CaptureWay read_capture_way(Section& section) {
+  std::string name(ingest::kCaptureWayNames.front());
+  section.read("capture", name);
+  const auto* found = std::ranges::find(ingest::kCaptureWayNames, name);
+  if (found == ingest::kCaptureWayNames.end()) {
+    section.fail("capture", R"(must be "auto", "xdp" or "ring")");
+  }
+  return static_cast<ingest::CaptureWay>(found - ingest::kCaptureWayNames.begin());
+}
+
 ingest::ExporterOptions read_listener(Section& section, const ingest::Mirror& inside) {
   using enum ingest::ExportProtocol;
   const bool is_sflow = section.has("sflow");
@@ -97,6 +107,8 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
     section.fail(
         "interface",
         R"(cannot be "any", which sees a packet again at each bridge, bond and VLAN; give each interface an [[input]])");
+  } else {
+    input.capture = read_capture_way(section);
   }
   section.finish();
   for (const auto& [key, value] : section.canonical()) {

@@ -33,6 +33,7 @@ struct InputSpec {
   /// The replicas that read it. They split a capture file between them.
   std::vector<std::uint32_t> replicas;
   std::string interface;
+  ingest::CaptureWay capture = ingest::CaptureWay::kAuto;
   std::optional<ingest::ExporterOptions> listener;
   std::filesystem::path pcap;
   /// The capture plays from the time in this file, once that appears. See write_start_file().

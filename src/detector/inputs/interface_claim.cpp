@@ -103,12 +103,12 @@ bool is_claimed(std::string_view cluster, const std::string& interface) {
 }
 
 InterfaceOffer::InterfaceOffer(std::string_view cluster, const std::string& interface, const Descriptor& claim,
-                               int capture, bool has_several_heirs, LetGo let_go)
-    : listener_(socket_by(::bind, cluster, interface, SOCK_SEQPACKET)) {
+                               bool has_several_heirs, LetGo let_go)
+    : stamper_(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)),
+      listener_(socket_by(::bind, cluster, interface, SOCK_SEQPACKET)) {
   checked(::listen(listener_.fd(), SOMAXCONN), "cannot offer an interface");
-  // Otherwise each capture reads the clock for itself.
   const int on = 1;
-  ::setsockopt(capture, SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
+  ::setsockopt(stamper_.fd(), SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
   thread_ = start_thread(
       [this, held = claim.fd(), has_several_heirs, let_go = std::move(let_go)](const std::stop_token& stop) {
         while (!stop.stop_requested() && (has_several_heirs || !stamp_)) {

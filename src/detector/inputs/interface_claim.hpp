@@ -32,8 +32,8 @@ class InterfaceOffer {
   /// Is called on the offer's own thread. It calls its argument while the capture is not being read.
   using LetGo = std::function<void(const Tell&)>;
 
-  /// The claim must outlive it. `capture` is the present reader's socket.
-  InterfaceOffer(std::string_view cluster, const std::string& interface, const Descriptor& claim, int capture,
+  /// The claim must outlive it.
+  InterfaceOffer(std::string_view cluster, const std::string& interface, const Descriptor& claim,
                  bool has_several_heirs, LetGo let_go);
 
   /// When the next readers begin. It is the end of time until one has come.
@@ -44,6 +44,8 @@ class InterfaceOffer {
  private:
   void answer(const Descriptor& taker, int claim, Duration lead, const LetGo& let_go);
 
+  /// While it is open the kernel stamps each frame. Otherwise each capture reads the clock for itself.
+  Descriptor stamper_;
   Descriptor listener_;
   std::optional<Duration> stamp_;
   std::atomic<Time> ends_ = Time::max();

@@ -308,7 +308,7 @@ class InterfaceSource final : public Source {
 }  // namespace
 
 std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside, bool was_lost,
-                                       std::function<bool(const std::string&)> is_read) {
+                                       std::function<bool(const std::string&)> is_read, CaptureWay /*way*/) {
   return std::make_unique<InterfaceSource>(name, inside, was_lost, std::move(is_read));
 }
 

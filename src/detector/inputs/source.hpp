@@ -18,6 +18,8 @@
 #include "detector/inputs/tally.hpp"
 #include "detector/inputs/tunnel_watch.hpp"
 #include "detector/inputs/unwrapper.hpp"
+#include "detector/packets/capture_way.hpp"
+#include "detector/packets/drop_table.hpp"
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
@@ -74,6 +76,12 @@ class Source {
   /// unless the handover is seamless.
   virtual void end_at(Duration /*stamp*/) {}
   virtual void begin_at(Duration /*stamp*/, bool /*is_seamless*/) {}
+  /// Whether drop() has any effect. If it has none and is given rules, troubles() says why.
+  [[nodiscard]] virtual bool can_drop() const { return false; }
+  /// For one thread at a time, while another may pull. It makes no system call.
+  virtual void drop(const DropTable& /*table*/) {}
+  /// Adds the drops among the packets that were pulled since the last call.
+  virtual void take_drops(DropCounts& /*counts*/) {}
   /// As of the last pull. Empty while all is well.
   [[nodiscard]] std::vector<Trouble> troubles() const;
   /// A pull is worth making when this can be read, or at the time that is due.
@@ -145,7 +153,8 @@ std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 /// interface from merging packets. `was_lost` says that it takes the place of a source that had stopped. It is
 /// lost at once if it gains a port of which `is_read` holds, before it has counted any frame from there.
 std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside = {}, bool was_lost = false,
-                                       std::function<bool(const std::string&)> is_read = {});
+                                       std::function<bool(const std::string&)> is_read = {},
+                                       CaptureWay way = CaptureWay::kAuto);
 
 /// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
 std::string overlap_among(std::span<const std::string> interfaces);

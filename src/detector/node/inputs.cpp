@@ -62,17 +62,19 @@ HostPort address_of(const ingest::ExporterOptions& listener) {
 /// Inputs that agree in this are read through the same socket. A tunnel decides how much of each frame is captured.
 std::string socket_of(const InputSpec& input) {
   return input.listener ? fmt::format("{} {}", input.listener->listen, fmt::underlying(input.listener->protocol))
-                        : fmt::format("{} in {}", input.interface, fmt::underlying(input.inside.tunnel));
+                        : fmt::format("{} in {} by {}", input.interface, fmt::underlying(input.inside.tunnel),
+                                      fmt::underlying(input.capture));
 }
 
 std::unique_ptr<ingest::Source> open_interface(const std::string& cluster, const InputSpec& input, bool was_lost) {
-  return ingest::open_interface(input.interface, input.inside, was_lost, [cluster](const std::string& port) {
+  const auto is_read = [cluster](const std::string& port) {
     try {
       return ingest::is_claimed(cluster, port);
     } catch (const Error&) {
       return true;
     }
-  });
+  };
+  return ingest::open_interface(input.interface, input.inside, was_lost, is_read, input.capture);
 }
 
 /// How many of `others` see the packets of this interface.
@@ -437,10 +439,7 @@ bool Inputs::offer(std::size_t place, const std::string& interface) try {
   };
   const std::scoped_lock lock(mutex_);
   return heirs != 0 && sources_[place] &&
-         offers_
-             .try_emplace(place, cluster_name_, interface, claims_.at(place), sources_[place]->descriptor(), heirs > 1,
-                          let_go)
-             .second;
+         offers_.try_emplace(place, cluster_name_, interface, claims_.at(place), heirs > 1, let_go).second;
 } catch (const Error&) {
   return false;
 }

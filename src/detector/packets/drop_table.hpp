@@ -22,6 +22,8 @@ struct DropRule {
   TrafficMatch match;
   /// The chance that such a packet passes. Under several rules a packet has the least of their chances.
   double pass = 1;
+  /// What it would drop is counted, and passes.
+  bool is_dry = false;
 };
 
 /// Each table replaces the last one whole. Every packet is counted before it is dropped.
