@@ -122,11 +122,17 @@ std::shared_ptr<const act::Findings> AttackTracker::findings_of(const Case& atta
   return recorder_.described(attack.alert.subject(), raised_at(attack.alert) - round_trip_, Time::max()).findings;
 }
 
-void AttackTracker::note_conviction(Case& attack, const ingest::Prefix& prefix) {
-  if (attack.convicted.size() < kMostNoted) {
-    attack.convicted.insert(prefix);
+// The actor takes new rules on a thread of its own, and may have them before this one does.
+void AttackTracker::weigh(Case& attack, act::Conviction& flood) {
+  flood.is_proof = flood.is_proof && past_rules_.allow(flood, attack.alert.rule, *configuration_->table);
+  if (!flood.is_proof) {
+    return;
   }
-  recorder_.convict(attack.alert.subject(), prefix);
+  flood.is_spared = ban_rules().spare(flood.prefix, attack.alert.rule);
+  if (attack.convicted.size() < kMostNoted) {
+    attack.convicted.insert(flood.prefix);
+  }
+  recorder_.convict(attack.alert.subject(), flood.prefix);
 }
 
 void AttackTracker::take_sums(Case& attack, const detect::MeteredSums& sums) {
@@ -254,12 +260,9 @@ void AttackTracker::enter_host(Case& attack, Time now) {
   const RateLimit needed{terms.allowance.limit, terms.allowance.period};
   for (act::Conviction& conviction : act::convictions_by(attack.alert, host_.metered(attack.latest_alert), now)) {
     // A proof under a limit that has changed since is only a reading.
-    conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed &&
-                          past_rules_.allow(conviction, attack.alert.rule, *configuration_->table);
+    conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed;
     conviction.findings = findings_of(attack);
-    if (conviction.is_proof) {
-      note_conviction(attack, conviction.prefix);
-    }
+    weigh(attack, conviction);
     sightings_.verdicts.push_back({std::move(conviction), attack.alert});
   }
 }
@@ -446,10 +449,7 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   std::vector<act::Conviction> convictions = inquiry.judge(look);
   std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
   for (act::Conviction& conviction : convictions) {
-    conviction.is_proof = past_rules_.allow(conviction, attack.alert.rule, *configuration_->table);
-    if (conviction.is_proof) {
-      note_conviction(attack, conviction.prefix);
-    }
+    weigh(attack, conviction);
     attack.last_proved =
         std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
   }

@@ -94,7 +94,7 @@ class AttackTracker {
   void refresh();
   void take_sums(Case& attack, const detect::MeteredSums& sums);
   [[nodiscard]] std::shared_ptr<const act::Findings> findings_of(const Case& attack) const;
-  void note_conviction(Case& attack, const ingest::Prefix& prefix);
+  void weigh(Case& attack, act::Conviction& flood);
   void follow_configuration();
   [[nodiscard]] act::BanRules ban_rules() const;
   /// Null unless the alert is on a target that still has its limit.

@@ -82,7 +82,7 @@ void Lessor::enter(const std::shared_ptr<const Verdict>& verdict, Time now) {
            now);
   }
   for (const Measure& measure : measures.all) {
-    if (!flood.is_proof) {
+    if (!flood.is_proof || flood.is_spared) {
       enter_reading(measure, verdict, now);
     } else if (measure.filters && !flood.filters.empty()) {
       enter_filters(measure.prefix, verdict, now);

@@ -168,6 +168,10 @@ Measures BanRules::measures_for_sum(const std::string& name) const {
   return measures;
 }
 
+bool BanRules::spare(const Prefix& victim, const std::string& group) const {
+  return config->watch_only() || (victim == kWholeSum ? measures_for_sum(group) : measures_for(victim)).all.empty();
+}
+
 bool BanRules::wants_filters(const Prefix& prefix) const {
   return std::ranges::any_of(responses_in(prefix, *this), [](const auto& part) { return part.second == kFlowspec; });
 }

@@ -49,6 +49,8 @@ struct BanRules {
   /// Each address of the victim gets the response of its own group.
   [[nodiscard]] Measures measures_for(const ingest::Prefix& victim) const;
   [[nodiscard]] Measures measures_for_sum(const std::string& name) const;
+  /// Whether nothing is done against a flood on this victim, or with kWholeSum on the sum of this group.
+  [[nodiscard]] bool spare(const ingest::Prefix& victim, const std::string& group) const;
 
   /// Whether any address of the prefix is to get filters.
   [[nodiscard]] bool wants_filters(const ingest::Prefix& prefix) const;

@@ -17,10 +17,7 @@ void PastRules::note_replaced(Policy policy, ActionConfig config, Time now) {
 // A flow record may be dated a whole timeout after its flood's end, so only the start of a proof shows its time.
 bool PastRules::allow(const Conviction& flood, const std::string& group, const ingest::PrefixTable& table) const {
   const auto forbade = [&](const Past& past) {
-    const BanRules rules{&past.policy, &past.config, &table};
-    return flood.proved_from < past.until &&
-           (past.config.watch_only() ||
-            (flood.prefix == kWholeSum ? rules.measures_for_sum(group) : rules.measures_for(flood.prefix)).all.empty());
+    return flood.proved_from < past.until && BanRules{&past.policy, &past.config, &table}.spare(flood.prefix, group);
   };
   return flood.last_over >= known_from_ && std::ranges::none_of(past_, forbade);
 }

@@ -45,6 +45,8 @@ struct Conviction {
   /// Otherwise it is only a reading: over the limit, but not for the allowance's whole period. That starts no ban, and
   /// extends one that stands.
   bool is_proof = true;
+  /// The rules under which it was proved have no ban for it. It starts none under those that have replaced them since.
+  bool is_spared = false;
 };
 
 struct Verdict {

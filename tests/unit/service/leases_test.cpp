@@ -189,6 +189,12 @@ TEST_F(Leased, AReadingExtendsABanUnderAnyNameAndLimitAndStartsNone) {
   EXPECT_THAT(announced_after(5s), IsEmpty());
 }
 
+TEST_F(Leased, AProofFromUnderRulesThatSparedItsFloodStartsNoBanUnderNewOnes) {
+  load(acme("pps = 1000"));
+  lasting = {{.victim = victim(7), .is_spared = true}, {.victim = victim(8)}};
+  EXPECT_THAT(announced_after(5s), ElementsAre("10.0.0.8/32"));
+}
+
 TEST_F(Leased, NewLimitsLingersAndResponsesLeaveItAsItIs) {
   set_linger(20s);
   flood({victim(7)});

@@ -18,6 +18,7 @@ class RuledWorld : public World {
     std::uint16_t ingress = 3;
     /// Otherwise it is too short for a proof.
     bool is_proof = true;
+    bool is_spared = false;
   };
 
   RuledWorld() {
@@ -159,7 +160,8 @@ class RuledWorld : public World {
                                     .last_over = clock(id),
                                     .lasting = lasts,
                                     .ingresses = {{one.ingress, 1}},
-                                    .is_proof = one.is_proof};
+                                    .is_proof = one.is_proof,
+.is_spared = one.is_spared};
         at(id).take({{{conviction, {.rule = one.group}}}}, clock(id));
       }
     }
