@@ -50,6 +50,9 @@ void declare_options(CLI::App& app, Options& options) {
                  "This many hosts run the switches, witnesses and aggregators alone")
       ->check(any_count)
       ->needs(hosts);
+  app.add_flag("--real-paths", options.real_paths,
+               "Each region has an equal run of --hosts, and the network delays and loses as the map says")
+      ->needs(hosts);
 }
 
 void check_options(Options& options) {

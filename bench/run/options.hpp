@@ -35,6 +35,8 @@ struct Options {
   std::size_t host_index = 0;
   /// This many hosts, from the first, run the switches, witnesses and aggregators, and no replicas.
   std::size_t service_hosts = 0;
+  /// Each region in turn has an equal part of the hosts, and `service_hosts` of its own.
+  bool real_paths = false;
   std::filesystem::path key_file;
 };
 

@@ -29,7 +29,7 @@ std::vector<std::size_t> leaf_hosts(const ClusterShape& cluster, const Options& 
 
 /// One for each host that needs it, if there are several. On one machine none, unless a fault asks for some.
 std::uint16_t default_leaves(const Scenario& scenario, const Options& options) {
-  std::size_t leaves = options.hosts.size() > 1 ? leaf_hosts(scenario.cluster, options).size() : 0;
+  std::size_t leaves = options.hosts.size() > 1 && !options.real_paths ? leaf_hosts(scenario.cluster, options).size() : 0;
   for (const FaultSpec& fault : scenario.faults) {
     leaves = fault.role == Role::kLeaf ? std::max<std::size_t>(leaves, fault.count + 1) : leaves;
   }
@@ -47,6 +47,21 @@ std::optional<std::uint16_t> local_leaf(std::size_t host, std::size_t turn, cons
   const std::size_t here = (leaves - first + hosts.size() - 1) / hosts.size();
   const std::size_t nth = here == 1 ? 0 : 1 + (turn % (here - 1));
   return static_cast<std::uint16_t>(first + (nth * hosts.size()));
+}
+
+/// Deals a region's replicas over its hosts that are no service hosts, and its other nodes over those that are.
+std::size_t host_in_region(NodeId node, const Scenario& scenario, const Options& options) {
+  const std::size_t region = place_of(scenario, node).region;
+  const std::size_t hosts = options.hosts.size() / scenario.regions.size();
+  const std::size_t first = region * hosts;
+  std::size_t turn = 0;
+  for (std::uint16_t id = 0; id < node.id; ++id) {
+    turn += place_of(scenario, {node.role, id}).region == region ? 1 : 0;
+  }
+  if (node.role == Role::kReplica) {
+    return first + options.service_hosts + (turn % (hosts - options.service_hosts));
+  }
+  return first + (turn % (options.service_hosts > 0 ? options.service_hosts : hosts));
 }
 
 /// Replaces one line of the file's [tuning], so that the file's own reader checks the name and the value.
@@ -87,6 +102,12 @@ Brief make_brief(Scenario scenario, const Options& options) {
   }
   cluster.rates_only = options.rates_only;
   cluster.reads = !options.no_reads;
+  cluster.real_paths = options.real_paths;
+  if (const std::size_t regions = scenario.regions.size();
+      options.real_paths &&
+      (regions == 0 || options.hosts.size() % regions != 0 || options.hosts.size() / regions <= options.service_hosts)) {
+    throw Error("--real-paths needs a map, and as many hosts for each region, of which some are no service hosts");
+  }
   if (const int most = cluster.takes_sums() ? cluster.subscribers - cluster.partial_subscribers : 0;
       cluster.rates_only > most) {
     throw Error(fmt::format(
@@ -111,14 +132,19 @@ std::string describe_overrides(const Options& options) {
   text += options.no_reads ? " --no-reads" : "";
   text += options.first_tier > 0 ? fmt::format(" --first-tier {}", options.first_tier) : "";
   text += options.service_hosts > 0 ? fmt::format(" --service-hosts {}", options.service_hosts) : "";
+  text += options.real_paths ? " --real-paths" : "";
   for (const std::string& setting : options.settings) {
     text += " --set " + setting;
   }
   return text.erase(0, 1);
 }
 
-std::size_t host_of(NodeId node, const ClusterShape& cluster, const Options& options) {
+std::size_t host_of(NodeId node, const Scenario& scenario, const Options& options) {
+  const ClusterShape& cluster = scenario.cluster;
   const std::size_t hosts = std::max<std::size_t>(1, options.hosts.size());
+  if (options.real_paths) {
+    return host_in_region(node, scenario, options);
+  }
   const std::size_t servers = options.service_hosts > 0 ? options.service_hosts : hosts;
   switch (node.role) {
     case Role::kSwitch:
@@ -138,9 +164,9 @@ std::size_t host_of(NodeId node, const ClusterShape& cluster, const Options& opt
   return hosts - 1 - (node.id % (hosts - options.service_hosts));
 }
 
-std::vector<NodeId> own_nodes(const ClusterShape& cluster, const Options& options) {
-  std::vector<NodeId> nodes = nodes_of(cluster);
-  std::erase_if(nodes, [&](NodeId node) { return host_of(node, cluster, options) != options.host_index; });
+std::vector<NodeId> own_nodes(const Scenario& scenario, const Options& options) {
+  std::vector<NodeId> nodes = nodes_of(scenario.cluster);
+  std::erase_if(nodes, [&](NodeId node) { return host_of(node, scenario, options) != options.host_index; });
   return nodes;
 }
 
@@ -159,7 +185,7 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
   const std::vector<std::size_t> with_leaves = leaf_hosts(scenario.cluster, options);
   std::map<std::size_t, std::size_t> placed;
   for (const NodeId node : nodes_of(scenario.cluster)) {
-    const std::size_t host = host_of(node, scenario.cluster, options);
+    const std::size_t host = host_of(node, scenario, options);
     NodeSpec& spec = tallycast::nodes_of(cluster, node.role).emplace_back();
     spec.address = options.hosts.empty() ? ports.take_address() : hosts.addresses()[host].text(++placed[host]);
     if (node.role == Role::kWitness || node.role == Role::kReplica) {
@@ -182,7 +208,7 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
   const std::string identity = "bench-" + to_hex(sha256(cluster.key)).substr(0, 16);
   save_cluster(cluster, file);
   const Cluster unfounded = load_cluster(file);
-  for (const NodeId node : own_nodes(scenario.cluster, options)) {
+  for (const NodeId node : own_nodes(scenario, options)) {
     if (node.role == Role::kWitness) {
       prepare_witness(unfounded, node.id, identity);
     }

@@ -20,10 +20,10 @@ Brief make_brief(Scenario scenario, const Options& options);
 std::string describe_overrides(const Options& options);
 
 /// Switches, witnesses and aggregators are dealt in turn over their hosts, and so are leaves, and replicas.
-std::size_t host_of(NodeId node, const ClusterShape& cluster, const Options& options);
+std::size_t host_of(NodeId node, const Scenario& scenario, const Options& options);
 
 /// The nodes of this host.
-std::vector<NodeId> own_nodes(const ClusterShape& cluster, const Options& options);
+std::vector<NodeId> own_nodes(const Scenario& scenario, const Options& options);
 
 /// A node's data, as a name in the run's folder.
 std::string folder_name(NodeId node);

@@ -70,7 +70,7 @@ double run_traffic(const Brief& brief, const Options& options, Duration clock_of
   std::vector<Time> publisher_starts;
   publisher_starts.reserve(brief.scenario.cluster.replicas);
   for (std::uint16_t id = 0; id < brief.scenario.cluster.replicas; ++id) {
-    publisher_starts.push_back(starts.at(host_of({Role::kReplica, id}, brief.scenario.cluster, options)));
+    publisher_starts.push_back(starts.at(host_of({Role::kReplica, id}, brief.scenario, options)));
   }
   return fleet.run(start, std::move(publisher_starts));
 }
@@ -151,7 +151,8 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
       {"overrides", describe_overrides(options)}};
   if (!scenario.regions.empty()) {
     report.labels.emplace_back(
-        "map", fmt::format("{} regions, whose delays each receiver makes in its own threads", scenario.regions.size()));
+        "map", fmt::format("{} regions, whose delays {}", scenario.regions.size(),
+                           cluster.real_paths ? "are the network's between the cores" : "each receiver makes in its own threads"));
   }
   if (cluster.meters_added) {
     report.labels.emplace_back("meters", "aggregators were added to meter, and the subscribers take every update");
@@ -181,7 +182,7 @@ Report run_scenario(const Options& options) {
   if (options.keep) {
     fmt::print(stderr, "the run's folder is {}\n", folder.path().string());
   }
-  const auto nodes = own_nodes(brief.scenario.cluster, options);
+  const auto nodes = own_nodes(brief.scenario, options);
   Fleet fleet(brief, nodes, folder.path());
   hosts.wait_for_all();
   fleet.start();

@@ -93,7 +93,7 @@ bool is_drawn(std::uint16_t replica, std::uint16_t count, const Pool& pool, std:
 }
 
 Atlas::Atlas(const Scenario& scenario)
-    : regions_(std::max<std::size_t>(scenario.regions.size(), 1)), paths_(scenario.paths) {
+    : regions_(std::max<std::size_t>(scenario.regions.size(), 1)), paths_(scenario.paths), are_real_(scenario.cluster.real_paths) {
   paths_.resize(regions_ * regions_);
   for (const NodeId node : nodes_of(scenario.cluster)) {
     places_.at(raw(node.role)).push_back(place_of(scenario, node));
@@ -139,7 +139,7 @@ bool Atlas::is_stranded(NodeId node) const {
 Way Atlas::way(NodeId from, NodeId to, Duration sent) const {
   const std::uint8_t start = place(from).region;
   const std::uint8_t end = place(to).region;
-  Way way{delay(from, to), path(start, end).loss};
+  Way way = are_real_ ? Way{delay(from, to) - between(start, end)} : Way{delay(from, to), path(start, end).loss};
   for (const auto& [begin, until, spec] : lengthenings_) {
     way.delay += spec.region == start && spec.to == end && begin <= sent && sent < until ? spec.longer : Duration{};
   }

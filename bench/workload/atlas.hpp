@@ -45,7 +45,7 @@ class Atlas {
   [[nodiscard]] bool is_cut(std::size_t from, std::size_t to, Duration begin, Duration end) const;
   /// Whether cuts that never heal leave the node without two witnesses.
   [[nodiscard]] bool is_stranded(NodeId node) const;
-  /// For a datagram that is sent then. A cut also loses what is in flight as it begins.
+  /// What the benchmark does to a datagram that is sent then. A cut also loses what is in flight as it begins.
   [[nodiscard]] Way way(NodeId from, NodeId to, Duration sent) const;
 
  private:
@@ -59,6 +59,7 @@ class Atlas {
 
   std::size_t regions_;
   std::vector<LongPath> paths_;
+  bool are_real_;
   /// By role and number.
   std::array<std::vector<Place>, raw(Role::kAggregator) + 1> places_;
   std::vector<Change> cuts_;

@@ -46,6 +46,8 @@ struct ClusterShape {
   bool meters_added = false;
   /// The subscribers make their scheduled reads. Only an option clears it.
   bool reads = true;
+  /// The network between the hosts makes the delay and loss of the map's paths. Only an option sets it.
+  bool real_paths = false;
 
   /// If so, the subscribers take their rates from them. An absent `aggregators` counts as none.
   [[nodiscard]] bool has_aggregators() const { return aggregators.value_or(0) > 0; }
