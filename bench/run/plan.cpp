@@ -29,7 +29,8 @@ std::vector<std::size_t> leaf_hosts(const ClusterShape& cluster, const Options& 
 
 /// One for each host that needs it, if there are several. On one machine none, unless a fault asks for some.
 std::uint16_t default_leaves(const Scenario& scenario, const Options& options) {
-  std::size_t leaves = options.hosts.size() > 1 && !options.real_paths ? leaf_hosts(scenario.cluster, options).size() : 0;
+  std::size_t leaves =
+      options.hosts.size() > 1 && !options.real_paths ? leaf_hosts(scenario.cluster, options).size() : 0;
   for (const FaultSpec& fault : scenario.faults) {
     leaves = fault.role == Role::kLeaf ? std::max<std::size_t>(leaves, fault.count + 1) : leaves;
   }
@@ -104,8 +105,8 @@ Brief make_brief(Scenario scenario, const Options& options) {
   cluster.reads = !options.no_reads;
   cluster.real_paths = options.real_paths;
   if (const std::size_t regions = scenario.regions.size();
-      options.real_paths &&
-      (regions == 0 || options.hosts.size() % regions != 0 || options.hosts.size() / regions <= options.service_hosts)) {
+      options.real_paths && (regions == 0 || options.hosts.size() % regions != 0 ||
+                             options.hosts.size() / regions <= options.service_hosts)) {
     throw Error("--real-paths needs a map, and as many hosts for each region, of which some are no service hosts");
   }
   if (const int most = cluster.takes_sums() ? cluster.subscribers - cluster.partial_subscribers : 0;

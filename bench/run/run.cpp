@@ -150,9 +150,9 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
       {"priorities", fmt::to_string(fmt::join(priorities, "; "))},
       {"overrides", describe_overrides(options)}};
   if (!scenario.regions.empty()) {
-    report.labels.emplace_back(
-        "map", fmt::format("{} regions, whose delays {}", scenario.regions.size(),
-                           cluster.real_paths ? "are the network's between the cores" : "each receiver makes in its own threads"));
+    report.labels.emplace_back("map", fmt::format("{} regions, whose delays {}", scenario.regions.size(),
+                                                  cluster.real_paths ? "are the network's between the cores"
+                                                                     : "each receiver makes in its own threads"));
   }
   if (cluster.meters_added) {
     report.labels.emplace_back("meters", "aggregators were added to meter, and the subscribers take every update");

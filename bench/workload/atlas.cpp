@@ -93,7 +93,9 @@ bool is_drawn(std::uint16_t replica, std::uint16_t count, const Pool& pool, std:
 }
 
 Atlas::Atlas(const Scenario& scenario)
-    : regions_(std::max<std::size_t>(scenario.regions.size(), 1)), paths_(scenario.paths), are_real_(scenario.cluster.real_paths) {
+    : regions_(std::max<std::size_t>(scenario.regions.size(), 1)),
+      paths_(scenario.paths),
+      are_real_(scenario.cluster.real_paths) {
   paths_.resize(regions_ * regions_);
   for (const NodeId node : nodes_of(scenario.cluster)) {
     places_.at(raw(node.role)).push_back(place_of(scenario, node));

@@ -189,7 +189,9 @@ def breaches_of_flags(events: dict[str, list[Event]], options: argparse.Namespac
     flags = {(flag["replica"], flag["prefix"]): flag["t"] for flag in sorted(events["flag"], key=lambda f: -f["t"])}
     cuts = [(region, float(begin), float(end)) for region, begin, end in (cut.split(":") for cut in options.cut)]
     faults = [[float(time) for time in fault.split(":")] for fault in options.fault]
-    floods = floods_of(options.dir, max(each["key"] - FIRST_FLOOD + 1 for each in events["sent"]) * FLOOD_EVERY * SLOT_S)
+    floods = floods_of(
+        options.dir, max(each["key"] - FIRST_FLOOD + 1 for each in events["sent"]) * FLOOD_EVERY * SLOT_S
+    )
     for flood in floods:
         cut_off = {region for region, begin, end in cuts if begin <= flood.at <= end}
         phase = "in a cut" if cut_off else "in a fault" if any(a <= flood.at <= b for a, b in faults) else "in health"

@@ -161,7 +161,7 @@ class RuledWorld : public World {
                                     .lasting = lasts,
                                     .ingresses = {{one.ingress, 1}},
                                     .is_proof = one.is_proof,
-.is_spared = one.is_spared};
+                                    .is_spared = one.is_spared};
         at(id).take({{{conviction, {.rule = one.group}}}}, clock(id));
       }
     }
