@@ -1,11 +1,14 @@
 find_package(nlohmann_json REQUIRED)
 find_package(ZLIB REQUIRED)
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
+pkg_check_modules(XDP REQUIRED IMPORTED_TARGET GLOBAL libxdp libbpf)
 pkg_check_modules(MICROHTTPD REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd)
 
+add_subdirectory(kernel)
 tallycast_module(tallycast_ingest tallycast_library fmt::fmt absl::flat_hash_map absl::strings ZLIB::ZLIB
                  PkgConfig::PCAP OpenSSL::Crypto
                  FOLDERS prefixes packets inputs)
+target_link_libraries(tallycast_ingest PRIVATE tallycast_kernel PkgConfig::XDP)
 
 # The sources of alerts/ are built into the library, whose C functions keep flags.
 add_library(tallycast_detect INTERFACE)

@@ -43,7 +43,7 @@ class ExporterSource : public Source {
     std::string_view unreadable_cause;
   };
 
-  [[nodiscard]] int descriptor() const override { return socket_.fd(); }
+  [[nodiscard]] std::vector<int> descriptors() const override { return {socket_.fd()}; }
   void set_options(const ExporterOptions& options) final;
 
  protected:

@@ -17,13 +17,11 @@
 #include "detector/inputs/links.hpp"
 #include "detector/inputs/port_drops.hpp"
 #include "detector/inputs/source.hpp"
-#include "detector/packets/frame_ring.hpp"
+#include "detector/packets/chosen_tap.hpp"
 
 namespace tallycast::ingest {
 namespace {
 
-/// More than the kernel's ring holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
-constexpr unsigned kMaxFramesPerPull = 200'000;
 constexpr Duration kDropsInterval = std::chrono::milliseconds(100);
 /// Long enough for the node's monitor to record it.
 constexpr Duration kLapseShown = std::chrono::seconds(3);
@@ -32,26 +30,18 @@ constexpr Duration kLongestInKernel = std::chrono::milliseconds(100);
 /// Network cards take frames that are a little over the MTU.
 constexpr int kMtuSlackBytes = 512;
 
-/// False if the frame's packets cannot be told apart. The kernel may have joined those of a UDP tunnel, or those in it.
-bool split_merged(Packet& packet, const FrameRing::Arrival& frame) {
-  const bool is_inner = packet.captured.data() != frame.packet.captured.data();
-  const Merger merger = frame.merger.value_or(Merger{});
-  return packet.kind != Packet::Kind::kIp ||
-         ((merger.protocol == IPPROTO_TCP || (!is_inner && tunnel_of(packet.captured) == Tunnel::kNone)) &&
-          unmerge(packet, merger));
-}
-
 class InterfaceSource final : public Source {
  public:
   InterfaceSource(const std::string& interface, const Mirror& inside, bool was_lost,
-                  std::function<bool(const std::string&)> is_read)
+                  std::function<bool(const std::string&)> is_read, CaptureWay way)
       : Source("the interface " + interface, inside),
         interface_(interface),
         index_(interface_index(interface)),
         device_(first_name_of(interface)),
         is_read_(std::move(is_read)),
         stack_watch_(index_),
-        capture_(interface, index_, inside.tunnel),
+        port_(interface, index_),
+        capture_(port_, inside.tunnel, way),
         watch_(index_),
         lapse_shown_until_(was_lost ? Clock::now() + kLapseShown : Time{}) {
     for (const std::string& device : interface_names(stack_of(index_))) {
@@ -62,8 +52,23 @@ class InterfaceSource final : public Source {
     tend();
   }
 
-  [[nodiscard]] bool lost() const override { return renamed_ || overlaps_ || capture_.is_gone(); }
-  [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
+  [[nodiscard]] bool lost() const override { return renamed_ || overlaps_ || is_gone_ || is_removed_; }
+  [[nodiscard]] std::vector<int> descriptors() const override {
+    return lost() ? std::vector<int>() : capture_.tap().descriptors();
+  }
+  [[nodiscard]] Time due() const override { return lost() || capture_.tap().is_at_rest() ? Time::max() : Time{}; }
+  [[nodiscard]] bool can_drop() const override { return capture_.why_no_drops().empty(); }
+  void drop(const DropTable& table) override {
+    // While an interface is handed over, the reader that drops a frame must be the one that counts it.
+    const Duration now = wall_clock();
+    const bool has_frames = now < end_.load() && now > begin_.load() && !lost();
+    rules_left_out_ = has_frames ? capture_.drop(table) : capture_.drop({});
+  }
+  void take_drops(DropCounts& counts) override {
+    for (const auto& [id, dropped] : std::exchange(drops_, {})) {
+      counts[id] += dropped;
+    }
+  }
   void end_at(Duration stamp) override { end_ = stamp; }
   void begin_at(Duration stamp, bool is_seamless) override {
     lapse_shown_until_ = is_seamless ? lapse_shown_until_ : Clock::now() + kLapseShown;
@@ -73,6 +78,8 @@ class InterfaceSource final : public Source {
   }
   void tend() override {
     renamed_ = renamed_ || interface_index(interface_) != index_ || interface_index(device_) != index_;
+    is_removed_ = is_removed_ || (!renamed_ && !capture_.is_attached());
+    is_behind_xdp_ = capture_.is_behind_xdp();
     const Underlay way = way_to(index_);
     const PortDrops::Losses losses = port_drops_.look(index_, way.possible);
     const std::vector<std::string> dropping =
@@ -150,7 +157,7 @@ class InterfaceSource final : public Source {
     ifreq request{};
     request.ifr_data = static_cast<char*>(data);
     device.copy(request.ifr_name, sizeof request.ifr_name - 1);
-    return ::ioctl(capture_.socket(), question, &request) >= 0 ? std::optional(request) : std::nullopt;
+    return ::ioctl(port_.socket(), question, &request) >= 0 ? std::optional(request) : std::nullopt;
   }
 
   /// A card's own offload may join segments of unequal size, and need not say so. Returns the order that turns all
@@ -176,14 +183,29 @@ class InterfaceSource final : public Source {
   }
 
   /// Returns the size of its packet, or zero if the kernel has said that it is merged.
-  std::uint32_t count(const FrameRing::Arrival& frame, Time now, Tally& tally) {
-    Packet packet = unwrapper().unwrap(frame.packet, tally);
-    capture_.allow_for(packet);
-    if (frame.merger && !split_merged(packet, frame)) {
+  std::uint32_t count(const Tap::Arrival& frame, const Dating& dating, Time now, Tally& tally) {
+    Packet packet = frame.link ? parse_packet(*frame.link, frame.frame, frame.wire_bytes) : Packet{.kind = Packet::Kind::kNotIp};
+    const std::uint32_t outer_bytes = packet.ip_bytes;
+    const std::uint8_t* const outer = packet.captured.data();
+    if (unwrapper().mirror().tunnel != Tunnel::kNone) {
+      packet = unwrapper().unwrap(packet, tally);
+    }
+    capture_.tap().allow_for(packet);
+    if (frame.merger && packet.kind == Packet::Kind::kIp &&
+        !unmerge(packet, *frame.merger, packet.captured.data() != outer)) {
       merged_.note(now);
     }
-    tally.count(packet);
-    return frame.merger ? 0 : frame.packet.ip_bytes;
+    if (frame.rule) {
+      drops_[*frame.rule] += packet.counts(frame.picked_from);
+    }
+    if (frame.picked_from == 1) {
+      tally.date(dating);
+      tally.count(packet);
+    } else {
+      tally.estimate(dating, packet, frame.picked_from);
+      ++tally.counters().dropped;
+    }
+    return frame.merger ? 0 : outer_bytes;
   }
 
   void read(Time now, Tally& tally) override {
@@ -192,27 +214,28 @@ class InterfaceSource final : public Source {
     const bool counts_drops = is_backlog || now >= next_drops_;
     std::uint32_t largest = 0;
     Stamps stamps;
+    Tap& tap = capture_.tap();
+    tap.begin_pass();
     Duration checked_until = check_stack();
-    for (unsigned taken = 0; taken < kMaxFramesPerPull && !renamed_; ++taken) {
-      const std::optional<FrameRing::Arrival> frame = capture_.next();
-      if (!frame) {
-        break;
-      }
-      checked_until = frame->timestamp < checked_until ? checked_until : check_stack();
+    const Duration begin = begin_;
+    const Duration end = end_;
+    for (Tap::Arrival frame; !renamed_ && tap.next(frame);) {
+      checked_until = frame.timestamp < checked_until ? checked_until : check_stack();
       if (overlaps_) {
         break;
       }
       if (is_backlog) {
         ++tally.counters().skipped;
-      } else if (frame->timestamp >= begin_ && frame->timestamp < end_) {
-        tally.date(Dating::at(stamps.time_of(frame->timestamp).value_or(Time{})));
-        largest = std::max(largest, count(*frame, now, tally));
+      } else if (frame.timestamp >= begin && frame.timestamp < end) {
+        const Dating dating = Dating::at(stamps.time_of(frame.timestamp).value_or(Time{}));
+        largest = std::max(largest, count(frame, dating, now, tally));
       }
     }
-    begin_ = now > begin_holds_until_ ? Duration::min() : begin_;
+    is_gone_ = port_.is_gone();
+    begin_ = now > begin_holds_until_ ? Duration::min() : begin;
     if (counts_drops) {
       next_drops_ = now + kDropsInterval;
-      (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
+      (is_backlog ? tally.counters().skipped : tally.counters().dropped) += tap.new_drops();
     }
     if (const std::uint64_t lost = port_losses_.exchange(0); lost != 0 && !is_backlog) {
       tally.counters().dropped += lost;
@@ -224,8 +247,32 @@ class InterfaceSource final : public Source {
     }
   }
 
+  void add_notes(std::vector<Trouble>& troubles) const {
+    if (!capture_.why_not_as_asked().empty()) {
+      troubles.push_back({"", fmt::format("The interface {} is captured {}.", interface_, capture_.why_not_as_asked())});
+    } else if (is_behind_xdp_) {
+      troubles.push_back({"", fmt::format("What the XDP program of {} drops or redirects is not counted. Load it with "
+                                          "libxdp, and restart the replica with the capability CAP_SYS_ADMIN.",
+                                          interface_)});
+    }
+    if (const std::size_t rules = rules_left_out_; rules != 0 && can_drop()) {
+      troubles.push_back({"", fmt::format("The interface {} has no room for {} of its rules for dropping, so their "
+                                          "traffic passes.", interface_, rules)});
+    } else if (rules != 0) {
+      troubles.push_back({"", fmt::format("The interface {} drops nothing, because {}.", interface_, capture_.why_no_drops())});
+    }
+  }
+
+  [[nodiscard]] const char* why_lost() const {
+    if (is_gone_) {
+      return "it has disappeared";
+    }
+    return renamed_ ? "it was renamed or deleted" : "its program was removed";
+  }
+
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     add_if_unreadable(troubles);
+    add_notes(troubles);
     const std::scoped_lock lock(mutex_);
     if (port_dropped_.at(now)) {
       troubles.push_back(
@@ -257,7 +304,7 @@ class InterfaceSource final : public Source {
       troubles.push_back(
           {"input_down",
            fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.", interface_,
-                       capture_.is_gone() ? "it has disappeared" : "it was renamed or deleted")});
+                       why_lost())});
     } else if (outage) {
       troubles.push_back(*outage);
     } else if (dead_port_) {
@@ -281,7 +328,10 @@ class InterfaceSource final : public Source {
   std::string device_;
   std::function<bool(const std::string&)> is_read_;
   StackWatch stack_watch_;
-  FrameRing capture_;
+  TappedPort port_;
+  ChosenTap capture_;
+  absl::flat_hash_map<std::uint32_t, Counts> drops_;
+  std::atomic<std::size_t> rules_left_out_ = 0;
   LinkWatch watch_;
   PortDrops port_drops_;
   /// The ports below it that have been up.
@@ -290,11 +340,14 @@ class InterfaceSource final : public Source {
   Lately port_dropped_;
   bool started_ = false;
   /// Frames with other timestamps are another source's.
-  Duration begin_ = Duration::min();
-  Duration end_ = Duration::max();
+  std::atomic<Duration> begin_ = Duration::min();
+  std::atomic<Duration> end_ = Duration::max();
   Time begin_holds_until_;
   Time next_drops_;
   std::atomic<bool> renamed_ = false;
+  std::atomic<bool> is_gone_ = false;
+  std::atomic<bool> is_removed_ = false;
+  std::atomic<bool> is_behind_xdp_ = false;
   std::atomic<bool> overlaps_ = false;
   /// For what tend() has found.
   mutable std::mutex mutex_;
@@ -308,8 +361,8 @@ class InterfaceSource final : public Source {
 }  // namespace
 
 std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside, bool was_lost,
-                                       std::function<bool(const std::string&)> is_read, CaptureWay /*way*/) {
-  return std::make_unique<InterfaceSource>(name, inside, was_lost, std::move(is_read));
+                                       std::function<bool(const std::string&)> is_read, CaptureWay way) {
+  return std::make_unique<InterfaceSource>(name, inside, was_lost, std::move(is_read), way);
 }
 
 }  // namespace tallycast::ingest

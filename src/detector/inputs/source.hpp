@@ -84,8 +84,8 @@ class Source {
   virtual void take_drops(DropCounts& /*counts*/) {}
   /// As of the last pull. Empty while all is well.
   [[nodiscard]] std::vector<Trouble> troubles() const;
-  /// A pull is worth making when this can be read, or at the time that is due.
-  [[nodiscard]] virtual int descriptor() const { return -1; }
+  /// A pull is worth making when one of these can be read, or at the time that is due.
+  [[nodiscard]] virtual std::vector<int> descriptors() const { return {}; }
   [[nodiscard]] virtual Time due() const { return Time::max(); }
   /// Checks settings that take long to ask for. Another thread may pull meanwhile.
   virtual void tend() {}
@@ -150,7 +150,7 @@ struct ReplayOptions {
 std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 
 /// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW. With CAP_NET_ADMIN it also stops the
-/// interface from merging packets. `was_lost` says that it takes the place of a source that had stopped. It is
+/// interface from merging packets, and with CAP_BPF and CAP_PERFMON too it needs no rings. `was_lost` says that it takes the place of a source that had stopped. It is
 /// lost at once if it gains a port of which `is_read` holds, before it has counted any frame from there.
 std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside = {}, bool was_lost = false,
                                        std::function<bool(const std::string&)> is_read = {},

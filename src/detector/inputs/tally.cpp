@@ -56,8 +56,9 @@ void Tally::spare_in(Adder& adder) { spared_ = &untimed(adder); }
 
 void Tally::signal_in(Adder& adder) { signals_ = &untimed(adder); }
 
-void Tally::redate(const Dating& dating, Adder* adder) {
+void Tally::redate(const Dating& dating, Adder* adder, bool is_estimate) {
   flush();
+  is_estimate_ = is_estimate;
   dating_ = dating;
   adder_ = adder;
   adder_->mark(dating.from, dating.to);
@@ -86,6 +87,13 @@ void Tally::count(const Packet& packet, std::uint32_t rate, bool proves) {
   }
   if (++batch.size == Matcher::kBatch) {
     flush(batch);
+  }
+}
+
+void Tally::estimate(const Dating& dating, const Packet& packet, std::uint32_t rate) {
+  if (signals_ != nullptr && packet.kind == Packet::Kind::kIp) {
+    date(dating, signals_, true);
+    count(packet, rate, false);
   }
 }
 
@@ -179,7 +187,11 @@ void Tally::flush(Batch& batch) {
       targets_->count(batch.addresses[i], keys[i], batch.noted[i], batch.counts[i], {dating_->from, dating_->to});
     }
     // The adder refuses kNoKey.
-    if ((is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_)->add(keys[i], batch.counts[i])) {
+    const bool is_matched = (is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_)->add(keys[i], batch.counts[i]);
+    if (is_estimate_) [[unlikely]] {
+      continue;
+    }
+    if (is_matched) {
       ++counters_.matched;
       counters_.matched_sum += batch.counts[i];
     } else {

@@ -141,6 +141,8 @@ class Tally {
   /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush(). Unless it
   /// `proves`, no ban rests on it.
   void count(const Packet& packet, std::uint32_t rate = 1, bool proves = true);
+  /// The same for one that was picked from `rate` lost packets. They enter the rates, and no total or counter.
+  void estimate(const Dating& dating, const Packet& packet, std::uint32_t rate);
   /// The same for one in a router's datagram, whose ticket may keep it out of the rates or the totals.
   void count_at(const Ticket& ticket, const Dating& dating, const Packet& packet, std::uint32_t rate,
                 bool proves = true);
@@ -190,12 +192,12 @@ class Tally {
     std::array<TargetCounter::Noted, Matcher::kBatch> noted;
   };
   void settle(Fate fate, const KeptCount& count);
-  void date(const Dating& dating, Adder* adder) {
-    if (dating != dating_ || adder != adder_) {
-      redate(dating, adder);
+  void date(const Dating& dating, Adder* adder, bool is_estimate = false) {
+    if (dating != dating_ || adder != adder_ || is_estimate != is_estimate_) {
+      redate(dating, adder, is_estimate);
     }
   }
-  void redate(const Dating& dating, Adder* adder);
+  void redate(const Dating& dating, Adder* adder, bool is_estimate);
   void flush(Batch& batch);
   void add_untimed(const Address& address, Counts counts);
   [[nodiscard]] std::optional<Address> address_of(Key key) const;
@@ -206,6 +208,7 @@ class Tally {
   Adder* signals_ = nullptr;
   /// The one that has the dating.
   Adder* adder_ = traffic_;
+  bool is_estimate_ = false;
   std::unique_ptr<TargetCounter> targets_;
   /// One for each family.
   std::array<Batch, 2> batches_;

@@ -334,7 +334,9 @@ void Inputs::run(const std::stop_token& stop) {
         due = std::min(due, next_snapshot_);
       }
       for (const auto& source : sources_ | std::views::filter(is_open)) {
-        waits.push_back({source->descriptor(), POLLIN});
+        for (const int descriptor : source->descriptors()) {
+          waits.push_back({descriptor, POLLIN});
+        }
         due = std::min(due, source->due());
       }
     }

@@ -1,33 +1,27 @@
 #include "detector/packets/frame_ring.hpp"
 
-#include <fmt/format.h>
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
-#include <net/if.h>
-#include <net/if_arp.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <tuple>
 #include <utility>
-
-#include "detector/prefixes/text.hpp"
 
 namespace tallycast::ingest {
 namespace {
 
 /// About 160,000 frames.
 constexpr std::uint32_t kRingBytes = 32U << 20U;
+constexpr std::uint32_t kMostRings = 8;
 constexpr std::uint32_t kBlockBytes = 64U << 10U;
-/// They leave 128 and 208 bytes of Ethernet: two VLAN tags, sixteen MPLS labels and an IPv6 header, and a tunnel.
-constexpr std::uint32_t kSlotBytes = 208;
-constexpr std::uint32_t kTunnelSlotBytes = 288;
 /// The most of a slot that the kernel takes for itself. It aligns the header that follows the link's.
 constexpr std::uint32_t kBeforeEthernet = 80;
 constexpr std::uint32_t kBeforeOthers = 90;
@@ -35,8 +29,6 @@ constexpr std::uint32_t kBeforeOthers = 90;
 constexpr std::uint32_t kCopyBytes = 9728;
 /// For copies that wait. The kernel caps it at net.core.rmem_max, and a frame that finds no room stays cut.
 constexpr int kCopyQueueBytes = 16 << 20;
-/// Each lengthens the filter that every large frame passes.
-constexpr std::size_t kMostWrapped = 16;
 constexpr std::uint32_t kIpv6Bytes = 40;
 
 /// As virtio_net_hdr, whose own header is not C++.
@@ -85,12 +77,26 @@ Program copy_if_long(std::uint32_t offset, std::uint32_t version) {
   return program;
 }
 
-Packet parse_bare(std::uint16_t protocol, Bytes frame, std::uint32_t wire_bytes) {
+std::optional<Link> bare_link(std::uint16_t protocol) {
   if (protocol == ETH_P_MPLS_UC) {
-    return parse_packet(Link::kMpls, frame, wire_bytes);
+    return Link::kMpls;
   }
-  return protocol == ETH_P_IP || protocol == ETH_P_IPV6 ? parse_packet(Link::kRawIp, frame, wire_bytes)
-                                                        : Packet{.kind = Packet::Kind::kNotIp};
+  return protocol == ETH_P_IP || protocol == ETH_P_IPV6 ? std::optional(Link::kRawIp) : std::nullopt;
+}
+
+bool set_option(const Descriptor& socket, int level, int option, const auto& value) {
+  return ::setsockopt(socket.fd(), level, option, &value, sizeof value) == 0;
+}
+
+/// The first to join, with a group of zero, gets a new one.
+bool join_fanout(const Descriptor& socket, std::uint32_t& group) {
+  // Before Linux 6.2 this flag does nothing, and the filter refuses departures.
+  constexpr std::uint32_t kIgnoreOutgoing = 0x4000;
+  constexpr std::uint32_t kWay = PACKET_FANOUT_CPU | PACKET_FANOUT_FLAG_ROLLOVER | kIgnoreOutgoing;
+  socklen_t size = sizeof group;
+  const std::uint32_t way = group == 0 ? kWay | PACKET_FANOUT_FLAG_UNIQUEID : kWay;
+  return set_option(socket, SOL_PACKET, PACKET_FANOUT, way << 16U | (group & 0xFFFFU)) &&
+         ::getsockopt(socket.fd(), SOL_PACKET, PACKET_FANOUT, &group, &size) == 0;
 }
 
 std::atomic_ref<std::uint32_t> status_of(void* slot) {
@@ -99,50 +105,52 @@ std::atomic_ref<std::uint32_t> status_of(void* slot) {
 
 }  // namespace
 
-void FrameRing::Unmap::operator()(std::uint8_t* ring) const { ::munmap(ring, kRingBytes); }
+void FrameRings::Unmap::operator()(std::uint8_t* memory) const { ::munmap(memory, bytes); }
 
-FrameRing::FrameRing(const std::string& name, std::uint32_t index, Tunnel tunnel)
-    : socket_(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)),
-      slot_bytes_(tunnel == Tunnel::kNone ? kSlotBytes : kTunnelSlotBytes),
+FrameRings::FrameRings(const TappedPort& port, Tunnel tunnel)
+    : is_ethernet_(port.is_ethernet()),
+      slot_bytes_(kBeforeEthernet + snap_bytes_for(tunnel)),
+      snap_bytes_(slot_bytes_ - (is_ethernet_ ? kBeforeEthernet : kBeforeOthers)),
       copy_(sizeof(Offload) + kCopyBytes) {
-  const auto require = [&](bool holds, std::string_view cause = {}) {
-    if (!holds) {
-      const std::string reason = cause.empty() ? last_system_error() : std::string(cause);
-      throw Error(fmt::format("cannot capture on the interface {}: {}", quote(name), reason));
-    }
-  };
-  const auto set = [this](int level, int option, const auto& value) {
-    return ::setsockopt(socket(), level, option, &value, sizeof value) == 0;
-  };
-  require(socket() >= 0, errno == EPERM ? "it needs the capability CAP_NET_RAW" : "");
-  ifreq device{};
-  require(::if_indextoname(index, device.ifr_name) != nullptr, "No such device exists");
-  require(::ioctl(socket(), SIOCGIFFLAGS, &device) == 0);
-  require((device.ifr_flags & IFF_UP) != 0, "That device is not up");
-  require(::ioctl(socket(), SIOCGIFHWADDR, &device) == 0);
-  is_ethernet_ = device.ifr_hwaddr.sa_family == ARPHRD_ETHER || device.ifr_hwaddr.sa_family == ARPHRD_LOOPBACK;
-  snap_bytes_ = slot_bytes_ - (is_ethernet_ ? kBeforeEthernet : kBeforeOthers);
+  // A CPU's ring is its number modulo theirs, and a card's queues are often on every second CPU.
+  const std::uint32_t rings = std::min(std::bit_ceil((2 * port.queues()) - 1), kMostRings);
+  // A ring takes what another spills only until it is three quarters full.
+  const std::uint32_t bytes = rings == 1 ? kRingBytes : kRingBytes / 2 * 3 / rings;
+  slots_ = std::size_t{bytes / kBlockBytes} * (kBlockBytes / slot_bytes_);
+  for (std::uint32_t group = 0; rings_.size() < rings;) {
+    rings_.push_back(open_ring(port, bytes));
+    port.require(rings == 1 || join_fanout(rings_.back().socket, group));
+  }
+}
 
+FrameRings::Ring FrameRings::open_ring(const TappedPort& port, std::uint32_t bytes) const {
+  Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  const auto set = [&socket](int level, int option, const auto& value) {
+    return set_option(socket, level, option, value);
+  };
+  port.require(socket.fd() >= 0);
   std::ignore = set(SOL_SOCKET, SO_RCVBUFFORCE, kCopyQueueBytes) || set(SOL_SOCKET, SO_RCVBUF, kCopyQueueBytes);
   // The third version would hold frames back until a block is full, and a flood would be flagged late.
-  require(set(SOL_PACKET, PACKET_VERSION, int{TPACKET_V2}) && set(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) &&
-          set(SOL_PACKET, PACKET_VNET_HDR, 1) && set(SOL_PACKET, PACKET_COPY_THRESH, 1) && set_filter());
-  constexpr std::uint32_t kBlocks = kRingBytes / kBlockBytes;
-  require(set(SOL_PACKET, PACKET_RX_RING,
-              tpacket_req{kBlockBytes, kBlocks, slot_bytes_, kBlocks * (kBlockBytes / slot_bytes_)}));
-  void* const ring = ::mmap(nullptr, kRingBytes, PROT_READ | PROT_WRITE, MAP_SHARED, socket(), 0);
-  require(ring != MAP_FAILED);
-  ring_.reset(static_cast<std::uint8_t*>(ring));
-  const sockaddr_ll port{AF_PACKET, htons(ETH_P_ALL), static_cast<int>(index)};
-  require(set(SOL_PACKET, PACKET_ADD_MEMBERSHIP, packet_mreq{port.sll_ifindex, PACKET_MR_PROMISC}) &&
-          ::bind(socket(), reinterpret_cast<const sockaddr*>(&port), sizeof port) == 0);
+  port.require(set(SOL_PACKET, PACKET_VERSION, int{TPACKET_V2}) && set(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) &&
+               set(SOL_PACKET, PACKET_VNET_HDR, 1) && set(SOL_PACKET, PACKET_COPY_THRESH, 1) && set_filter(socket));
+  const std::uint32_t blocks = bytes / kBlockBytes;
+  port.require(set(SOL_PACKET, PACKET_RX_RING,
+                   tpacket_req{kBlockBytes, blocks, slot_bytes_, blocks * (kBlockBytes / slot_bytes_)}));
+  void* const memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, socket.fd(), 0);
+  port.require(memory != MAP_FAILED);
+  Ring ring{std::move(socket), {static_cast<std::uint8_t*>(memory), Unmap{bytes}}};
+  const sockaddr_ll address{AF_PACKET, htons(ETH_P_ALL), static_cast<int>(port.index())};
+  port.require(::bind(ring.socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
+  return ring;
 }
 
 // Reading past a frame's end would drop it, so the filter looks only into those that a slot cuts.
-bool FrameRing::set_filter() const {
+bool FrameRings::set_filter(const Descriptor& socket) const {
   const sock_filter snap = step(BPF_RET, snap_bytes_);
-  Program program{step(BPF_LD | BPF_LEN, 0), step(BPF_JMP | BPF_JGT, snap_bytes_, 1, 0), snap,
-                  step(BPF_LD | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL))};
+  Program program{step(BPF_LD | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE))};
+  add_if(program, PACKET_OUTGOING, {step(BPF_RET, 0)});
+  program.insert(program.end(), {step(BPF_LD | BPF_LEN, 0), step(BPF_JMP | BPF_JGT, snap_bytes_, 1, 0), snap,
+                  step(BPF_LD | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL))});
   add_if(program, ETH_P_IPV6, copy_if_long(is_ethernet_ ? ETH_HLEN : 0, 6));
   for (const auto& [offset, version] : wrapped_) {
     program.insert(program.end(), {byte_at(offset), step(BPF_ALU | BPF_RSH, 4)});
@@ -150,81 +158,95 @@ bool FrameRing::set_filter() const {
   }
   program.push_back(snap);
   const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
-  return ::setsockopt(socket(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0;
+  return set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, filter);
 }
 
-std::uint8_t* FrameRing::slot(std::size_t number) const {
+std::uint8_t* FrameRings::slot_of(const Ring& ring) const {
   const std::size_t in_block = kBlockBytes / slot_bytes_;
-  return ring_.get() + (number / in_block * kBlockBytes) + (number % in_block * slot_bytes_);
+  return ring.memory.get() + (ring.place / in_block * kBlockBytes) + (ring.place % in_block * slot_bytes_);
 }
 
-std::optional<FrameRing::Arrival> FrameRing::next() {
-  if (std::exchange(held_, std::nullopt)) {
-    status_of(slot(place_)).store(TP_STATUS_KERNEL, std::memory_order_release);
-    place_ = slot(place_ + 1) == ring_.get() + kRingBytes ? 0 : place_ + 1;
+void FrameRings::begin_pass() { reading_ = given_ = 0; }
+
+bool FrameRings::next(Arrival& arrival) {
+  for (; reading_ < rings_.size(); ++reading_) {
+    Ring& ring = rings_[reading_];
+    if (std::exchange(held_, std::nullopt)) {
+      status_of(slot_of(ring)).store(TP_STATUS_KERNEL, std::memory_order_release);
+      ring.place = ring.place + 1 == slots_ ? 0 : ring.place + 1;
+    }
+    if (given_ < slots_ && (status_of(slot_of(ring)).load(std::memory_order_acquire) & TP_STATUS_USER) != 0) {
+      ++given_;
+      read_slot(ring, arrival);
+      return true;
+    }
+    given_ = 0;
   }
-  const std::uint32_t status = status_of(slot(place_)).load(std::memory_order_acquire);
-  if ((status & TP_STATUS_USER) == 0) {
-    look_for_end();
-    return std::nullopt;
+  end_pass();
+  return false;
+}
+
+// Only a poll tells the kernel that a full ring has room again. A notice of going down would keep a socket readable.
+void FrameRings::end_pass() const {
+  std::array<pollfd, kMostRings> sockets{};
+  std::ranges::transform(rings_, sockets.begin(), [](const Ring& ring) { return pollfd{ring.socket.fd()}; });
+  ::poll(sockets.data(), rings_.size(), 0);
+  for (const pollfd& socket : sockets) {
+    int error = 0;
+    if (socklen_t size = sizeof error; socket.revents != 0) {
+      ::getsockopt(socket.fd, SOL_SOCKET, SO_ERROR, &error, &size);
+    }
   }
-  const Bytes bytes(slot(place_), slot_bytes_);
+}
+
+void FrameRings::read_slot(const Ring& ring, Arrival& arrival) {
+  const Bytes bytes(slot_of(ring), slot_bytes_);
   const auto header = load<tpacket2_hdr>(bytes, 0);
   held_ = bytes.subspan(header.tp_mac, header.tp_snaplen);
-  const Bytes frame = (status & TP_STATUS_COPY) != 0 ? take_copy().value_or(*held_) : *held_;
-  const std::uint32_t link_bytes = std::min<std::uint32_t>(header.tp_net - header.tp_mac, header.tp_snaplen);
-  return Arrival{std::chrono::seconds(header.tp_sec) + Duration(header.tp_nsec),
-                 is_ethernet_ ? parse_packet(Link::kEthernet, frame, header.tp_len)
-                              : parse_bare(ntohs(load<sockaddr_ll>(bytes, sizeof header).sll_protocol),
-                                           frame.subspan(link_bytes), header.tp_len - link_bytes),
-                 load<Offload>(bytes, header.tp_mac - sizeof(Offload)).merger()};
+  const Bytes frame = (header.tp_status & TP_STATUS_COPY) != 0 ? take_copy(ring).value_or(*held_) : *held_;
+  const std::uint32_t skipped =
+      is_ethernet_ ? 0 : std::min<std::uint32_t>(header.tp_net - header.tp_mac, header.tp_snaplen);
+  arrival = {.timestamp = std::chrono::seconds(header.tp_sec) + Duration(header.tp_nsec),
+             .frame = frame.subspan(skipped),
+             .wire_bytes = header.tp_len - skipped,
+             .link = is_ethernet_ ? Link::kEthernet : bare_link(ntohs(load<sockaddr_ll>(bytes, sizeof header).sll_protocol)),
+             .merger = load<Offload>(bytes, header.tp_mac - sizeof(Offload)).merger()};
 }
 
 // The kernel queues the copies in the order of their slots.
-std::optional<Bytes> FrameRing::take_copy() {
+std::optional<Bytes> FrameRings::take_copy(const Ring& ring) {
   ssize_t size = 0;
-  while ((size = ::recv(socket(), copy_.data(), copy_.size(), MSG_DONTWAIT)) < 0 && errno == ENETDOWN) {
-    was_down_ = true;
-  }
+  do {
+    size = ::recv(ring.socket.fd(), copy_.data(), copy_.size(), MSG_DONTWAIT);
+  } while (size < 0 && errno == ENETDOWN);
   return std::cmp_less(size, sizeof(Offload)) ? std::nullopt
                                               : std::optional(Bytes(copy_).first(size).subspan(sizeof(Offload)));
 }
 
-void FrameRing::allow_for(const Packet& packet) {
-  constexpr std::size_t kThroughTcpFlags = 14;
-  const Bytes ip = packet.captured;
-  if (ip.empty() || !held_ || std::to_address(ip.end()) != std::to_address(held_->end()) ||
-      ip.size() >= packet.ip_bytes) {
-    return;
-  }
-  const std::uint32_t version = ip[0] >> 4U;
-  const std::optional<Transport> transport = transport_of(ip);
-  const auto offset = static_cast<std::uint32_t>(held_->size() - ip.size());
-  const bool is_cut =
-      !transport || (transport->captured.data() != nullptr && transport->captured.size() < kThroughTcpFlags);
-  if (is_cut && offset + (version == 4 ? 0 : kIpv6Bytes) <= snap_bytes_ && wrapped_.size() < kMostWrapped &&
-      wrapped_.emplace(offset, version).second) {
-    std::ignore = set_filter();
+void FrameRings::watch(HeaderPlace place) {
+  if (place.offset + (place.version == 4 ? 0 : kIpv6Bytes) <= snap_bytes_ && wrapped_.size() < kMostPlaces &&
+      wrapped_.insert(place).second) {
+    for (const Ring& ring : rings_) {
+      std::ignore = set_filter(ring.socket);
+    }
   }
 }
 
-// The kernel's one notice is for going down, and a deletion may follow at any time.
-void FrameRing::look_for_end() {
-  int error = 0;
-  socklen_t size = sizeof error;
-  ::getsockopt(socket(), SOL_SOCKET, SO_ERROR, &error, &size);
-  was_down_ = was_down_ || error == ENETDOWN;
-  sockaddr_ll port{};
-  size = sizeof port;
-  is_gone_ =
-      was_down_ && ::getsockname(socket(), reinterpret_cast<sockaddr*>(&port), &size) == 0 && port.sll_ifindex < 0;
+std::uint64_t FrameRings::new_drops() {
+  std::uint64_t drops = 0;
+  for (const Ring& ring : rings_) {
+    tpacket_stats stats{};
+    socklen_t size = sizeof stats;
+    ::getsockopt(ring.socket.fd(), SOL_PACKET, PACKET_STATISTICS, &stats, &size);
+    drops += stats.tp_drops;
+  }
+  return drops;
 }
 
-std::uint32_t FrameRing::new_drops() const {
-  tpacket_stats stats{};
-  socklen_t size = sizeof stats;
-  ::getsockopt(socket(), SOL_PACKET, PACKET_STATISTICS, &stats, &size);
-  return stats.tp_drops;
+std::vector<int> FrameRings::descriptors() const {
+  std::vector<int> sockets;
+  std::ranges::transform(rings_, std::back_inserter(sockets), [](const Ring& ring) { return ring.socket.fd(); });
+  return sockets;
 }
 
 }  // namespace tallycast::ingest

@@ -1,68 +1,63 @@
-// The kernel's ring of the frames that an interface receives. journal/own-ring.md says why this is not libpcap.
+// The kernel's rings of the frames that an interface receives. journal/own-ring.md says why this is not libpcap.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <set>
-#include <string>
-#include <utility>
 #include <vector>
 
-#include "detector/packets/packet.hpp"
-#include "runtime/os/descriptor.hpp"
+#include "detector/packets/tap.hpp"
 
 namespace tallycast::ingest {
 
-/// A slot holds only the start of a frame. One whose IP headers may be longer is also copied whole, beside the ring.
-class FrameRing {
+/// An interface with several queues has several rings, so that its CPUs do not wait for each other. A ring that is
+/// full spills into the others. A frame whose IP headers may be longer than a slot is also copied beside its ring.
+class FrameRings final : public Tap {
  public:
-  struct Arrival {
-    /// Since 1970.
-    Duration timestamp{};
-    Packet packet;
-    /// Set if it stands for several packets.
-    std::optional<Merger> merger;
-  };
+  /// With a tunnel, slots are longer. Throws Error with the cause.
+  FrameRings(const TappedPort& port, Tunnel tunnel);
 
-  /// `name` is for errors, and an index of zero is one. With a tunnel, slots are longer. Throws Error with the cause.
-  FrameRing(const std::string& name, std::uint32_t index, Tunnel tunnel);
-
-  /// Never waits, and the frame lasts until the next call.
-  std::optional<Arrival> next();
-  /// For the last frame's packet, or one inside it. If its slot has cut long IP headers, later ones there come whole.
-  void allow_for(const Packet& packet);
-  /// The interface has been deleted.
-  [[nodiscard]] bool is_gone() const { return is_gone_; }
-  /// Frames that found the ring full since the last call.
-  [[nodiscard]] std::uint32_t new_drops() const;
-  [[nodiscard]] int socket() const { return socket_.fd(); }
+  void begin_pass() override;
+  bool next(Arrival& arrival) override;
+  [[nodiscard]] std::uint64_t new_drops() override;
+  [[nodiscard]] std::vector<int> descriptors() const override;
 
  private:
   struct Unmap {
-    void operator()(std::uint8_t* ring) const;
+    std::size_t bytes;
+    void operator()(std::uint8_t* memory) const;
+  };
+  struct Ring {
+    Descriptor socket;
+    std::unique_ptr<std::uint8_t, Unmap> memory;
+    std::size_t place = 0;
   };
 
-  [[nodiscard]] std::uint8_t* slot(std::size_t number) const;
-  [[nodiscard]] bool set_filter() const;
+  [[nodiscard]] Bytes held() const override { return held_.value_or(Bytes()); }
+  void watch(HeaderPlace place) override;
+  [[nodiscard]] Ring open_ring(const TappedPort& port, std::uint32_t bytes) const;
+  [[nodiscard]] std::uint8_t* slot_of(const Ring& ring) const;
+  [[nodiscard]] bool set_filter(const Descriptor& socket) const;
   /// Nothing if the kernel has lost it.
-  std::optional<Bytes> take_copy();
-  void look_for_end();
+  std::optional<Bytes> take_copy(const Ring& ring);
+  void end_pass() const;
+  void read_slot(const Ring& ring, Arrival& arrival);
 
-  Descriptor socket_;
-  std::unique_ptr<std::uint8_t, Unmap> ring_;
+  bool is_ethernet_;
   std::uint32_t slot_bytes_;
-  std::uint32_t snap_bytes_ = 0;
-  bool is_ethernet_ = false;
-  std::size_t place_ = 0;
-  /// What the slot at that place has of its frame, while the caller may use it.
+  std::uint32_t snap_bytes_;
+  /// In each ring.
+  std::size_t slots_ = 0;
+  std::vector<Ring> rings_;
+  /// The ring that this pass has reached, and how many of its frames it has given.
+  std::size_t reading_ = 0;
+  std::size_t given_ = 0;
+  /// What that ring's slot has of its frame, while the caller may use it.
   std::optional<Bytes> held_;
-  /// The offset and the version of each IP header, behind tags, labels or a tunnel, that has been seen to be long.
-  std::set<std::pair<std::uint32_t, std::uint32_t>> wrapped_;
+  /// Those behind tags, labels or a tunnel that have been seen to be long.
+  std::set<HeaderPlace> wrapped_;
   std::vector<std::uint8_t> copy_;
-  bool was_down_ = false;
-  std::atomic<bool> is_gone_ = false;
 };
 
 }  // namespace tallycast::ingest

@@ -250,6 +250,20 @@ Wrapping wrapping_of(const Transport& transport) {
   return is_vxlan && has_identifier ? Wrapping{Tunnel::kVxlan, 16} : Wrapping{};
 }
 
+/// Whether a datagram's load is one large packet, in a tunnel of any kind, and not the loads of many datagrams.
+bool carries_one_packet(const Packet& packet, const Transport& udp) {
+  const std::size_t begin = packet.captured.size() - udp.captured.size();
+  for (std::size_t at = begin + 8; at + 6 <= packet.captured.size(); at += 2) {
+    const unsigned version = packet.captured[at] >> 4U;
+    const std::size_t stated = version == 4 ? u16_at(packet.captured, at + 2)
+                                            : u16_at(packet.captured, at + 4) + std::size_t{kIpv6HeaderBytes};
+    if ((version == 4 || version == 6) && at + stated == packet.ip_bytes) {
+      return true;
+    }
+  }
+  return wrapping_of(udp).tunnel != Tunnel::kNone;
+}
+
 }  // namespace
 
 Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes) {
@@ -296,12 +310,16 @@ std::optional<Transport> transport_of(Bytes ip) {
   }
 }
 
-bool unmerge(Packet& packet, Merger merger) {
+bool unmerge(Packet& packet, Merger merger, bool is_inner) {
   constexpr std::size_t kTcpLengthAt = 12;
   const std::optional<Transport> transport = transport_of(packet.captured);
-  const bool is_tcp = merger.protocol == IPPROTO_TCP;
-  if (!transport || transport->protocol != merger.protocol || merger.segment_bytes == 0 || packet.claimed_bytes != 0 ||
-      transport->captured.size() <= (is_tcp ? kTcpLengthAt : 0) || merger.protocol == kUnknownProtocol) {
+  if (!transport || transport->protocol != merger.protocol.value_or(transport->protocol) || merger.segment_bytes == 0 ||
+      packet.claimed_bytes != 0) {
+    return false;
+  }
+  const bool is_tcp = transport->protocol == IPPROTO_TCP;
+  if (transport->captured.size() <= (is_tcp ? kTcpLengthAt : 0) ||
+      (!is_tcp && (transport->protocol != IPPROTO_UDP || is_inner || carries_one_packet(packet, *transport)))) {
     return false;
   }
   const auto headers = static_cast<std::uint32_t>(packet.captured.size() - transport->captured.size()) +
@@ -312,7 +330,8 @@ bool unmerge(Packet& packet, Merger merger) {
     packet.rest_of_flow = {load + (others * headers), others};
     packet.ip_bytes = packet.stated_bytes = first;
   }
-  return true;
+  // An inner packet that is no longer than a segment was not what offload joined.
+  return merger.protocol || ((!is_inner || packet.rest_of_flow.packets != 0) && packet.counts(1).packets >= merger.segments);
 }
 
 Tunnel tunnel_of(Bytes ip) { return wrapping_of(transport_of(ip).value_or(Transport{})).tunnel; }

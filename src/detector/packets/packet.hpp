@@ -100,12 +100,16 @@ std::optional<Transport> transport_of(Bytes ip);
 
 /// What the kernel says of a frame in which offload has joined the packets of one flow.
 struct Merger {
-  std::uint8_t protocol = kUnknownProtocol;
+  /// Empty if it does not say.
+  std::optional<std::uint8_t> protocol;
   /// Of the load of each but the last.
   std::uint16_t segment_bytes = 0;
+  /// Zero if it does not say.
+  std::uint16_t segments = 0;
 };
-/// Makes it stand for those packets, as they were on the wire. False if the joined ones lie deeper, as in a tunnel.
-bool unmerge(Packet& packet, Merger merger);
+/// Makes it stand for those packets, as they were on the wire. False if the joined ones lie deeper, as in a tunnel,
+/// or are those of the tunnel that an inner packet was taken from.
+bool unmerge(Packet& packet, Merger merger, bool is_inner);
 
 Tunnel tunnel_of(Bytes ip);
 /// What `outer` carries, if it could be in that tunnel. A later fragment shows only its protocol, and carries kNotIp,

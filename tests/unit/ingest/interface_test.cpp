@@ -1,72 +1,36 @@
 #include <fcntl.h>
 #include <linux/ethtool.h>
-#include <linux/if_packet.h>
 #include <linux/if_tun.h>
 #include <linux/sockios.h>
 #include <net/if.h>
-#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <thread>
 
 #include "detector/inputs/interface_claim.hpp"
-#include "fixtures.hpp"
-#include "process/child.hpp"
-#include "runtime/os/descriptor.hpp"
+#include "on_veth.hpp"
 
 namespace tallycast::ingest {
 namespace {
 
-/// Moves the test's thread into a new network namespace that holds one veth pair, `near` and `far`.
-class Interface : public testing::Test {
+class Interface : public OnVeth, public testing::WithParamInterface<CaptureWay> {
  protected:
   void SetUp() override {
-    if (ip_program.empty() || ::unshare(CLONE_NEWNET) != 0) {
-      GTEST_SKIP() << "needs iproute2 and the privilege to make a network namespace";
-    }
-    moved = true;
-    ASSERT_TRUE(ip({"add", "near", "type", "veth", "peer", "name", "far"}));
-    for (const char* name : {"near", "far"}) {
-      // With no address, the kernel sends nothing of its own.
-      ip({"set", name, "addrgenmode", "none"});
-      ASSERT_TRUE(ip({"set", name, "up"}));
-    }
-    source = open_interface("near");
-  }
-
-  void TearDown() override {
-    if (moved) {
-      EXPECT_EQ(::setns(home.fd(), CLONE_NEWNET), 0);
+    OnVeth::SetUp();
+    if (!IsSkipped()) {
+      source = open("near");
     }
   }
 
-  bool ip(std::vector<std::string> arguments) {
-    arguments.insert(arguments.begin(), {ip_program, "link"});
-    return process::Child(arguments).wait(std::chrono::seconds(30)) == 0;
+  static std::unique_ptr<Source> open(const std::string& name, const Mirror& inside = {}) {
+    return open_interface(name, inside, false, {}, GetParam());
   }
 
-  static void send(const char* name, const Buffer& frame, std::uint64_t count) {
-    const Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
-    if (socket.fd() < 0) {
-      FAIL() << "cannot open a packet socket";
-    }
-    const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex(name))};
-    for (std::uint64_t i = 0; i < count; ++i) {
-      const auto* const address = reinterpret_cast<const sockaddr*>(&to);
-      // The sender hears of it when the other end of a veth drops the frame.
-      ASSERT_TRUE(::sendto(socket.fd(), frame.data(), frame.size(), 0, address, sizeof to) > 0 || errno == ENOBUFS);
-    }
-  }
-
-  std::string ip_program = find_program("ip");
-  Descriptor home{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
-  bool moved = false;
-  Meter meter{table_of("192.0.2.0/24\n2001:db8::/32")};
   std::unique_ptr<Source> source;
 };
 
-TEST_F(Interface, CountsOnlyWhatArrivesAfterTheFirstPull) {
+TEST_P(Interface, CountsOnlyWhatArrivesAfterTheFirstPull) {
   send("far", ipv4_frame("192.0.2.1", 999), 5);
   source->pull(Clock::now(), meter.tally());
   send("near", ipv4_frame("192.0.2.1", 999), 7);
@@ -78,8 +42,8 @@ TEST_F(Interface, CountsOnlyWhatArrivesAfterTheFirstPull) {
   EXPECT_EQ(meter.counters().dropped, 0U);
 }
 
-TEST_F(Interface, CountsWhatTheRingDrops) {
-  constexpr std::uint64_t kSent = 250'000;
+TEST_P(Interface, CountsWhatTheRingDrops) {
+  constexpr std::uint64_t kSent = 600'000;
   source->pull(Clock::now(), meter.tally());
   send("far", ipv4_frame("192.0.2.1", 20), kSent);
   source->pull(Clock::now() + std::chrono::milliseconds(100), meter.tally());
@@ -88,7 +52,7 @@ TEST_F(Interface, CountsWhatTheRingDrops) {
   EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::StartsWith("input_drops")));
 }
 
-TEST_F(Interface, DeparturesTakeNoRoomInTheRing) {
+TEST_P(Interface, DeparturesTakeNoRoomInTheRing) {
   source->pull(Clock::now(), meter.tally());
   for (int round = 0; round < 30; ++round) {
     send("far", ipv4_frame("192.0.2.1", 20), 1000);
@@ -99,7 +63,7 @@ TEST_F(Interface, DeparturesTakeNoRoomInTheRing) {
   EXPECT_EQ(meter.counters().dropped, 0U);
 }
 
-TEST_F(Interface, GoesRoundTheRing) {
+TEST_P(Interface, GoesRoundTheRing) {
   source->pull(Clock::now(), meter.tally());
   for (std::uint64_t sent = 90'000; sent <= 360'000; sent += 90'000) {
     send("far", ipv4_frame("192.0.2.1", 20), 90'000);
@@ -107,7 +71,7 @@ TEST_F(Interface, GoesRoundTheRing) {
   }
 }
 
-TEST_F(Interface, ReadsOneWithNoLinkHeader) {
+TEST_P(Interface, ReadsOneWithNoLinkHeader) {
   const Descriptor tun(::open("/dev/net/tun", O_RDWR | O_CLOEXEC));
   ifreq request{.ifr_ifrn = {"bare"}};
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
@@ -115,7 +79,7 @@ TEST_F(Interface, ReadsOneWithNoLinkHeader) {
     GTEST_SKIP() << "the kernel has no tun";
   }
   ASSERT_TRUE(ip({"set", "bare", "addrgenmode", "none"}) && ip({"set", "bare", "up"}));
-  source = open_interface("bare");
+  source = open("bare");
   source->pull(Clock::now(), meter.tally());
   for (const Buffer& packet :
        {carrying("192.0.2.1", 17, Buffer(980)), join({ip_header("2001:db8::1", 540), Buffer(500)})}) {
@@ -125,10 +89,10 @@ TEST_F(Interface, ReadsOneWithNoLinkHeader) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{1000, 1}));
 }
 
-TEST_F(Interface, GoesByALongAlternativeNameAndIsStillOneInterface) {
+TEST_P(Interface, GoesByALongAlternativeNameAndIsStillOneInterface) {
   const std::string name = "mirror-of-the-border-router";
   ASSERT_TRUE(ip({"property", "add", "dev", "near", "altname", name}));
-  source = open_interface(name);
+  source = open(name);
   source->pull(Clock::now(), meter.tally());
   send("far", ipv4_frame("192.0.2.1", 1000), 10);
   source->tend();
@@ -143,10 +107,10 @@ TEST_F(Interface, GoesByALongAlternativeNameAndIsStillOneInterface) {
   EXPECT_TRUE(meter.pull_until(*source, [&] {
     return testing::Value(troubles_of(*source), testing::Contains(testing::StartsWith("input_no_carrier")));
   }));
-  EXPECT_THAT([&] { open_interface(name + "-2"); }, refuses("No such device"));
+  EXPECT_THAT([&] { open(name + "-2"); }, refuses("No such device"));
 }
 
-TEST_F(Interface, CountsWhatThePortDropsButNotWhatOnlyTheHostHasNoUseFor) {
+TEST_P(Interface, CountsWhatThePortDropsButNotWhatOnlyTheHostHasNoUseFor) {
   ASSERT_TRUE(ip({"set", "far", "mtu", "9000"}));
   Time now = Clock::now();
   source->pull(now, meter.tally());
@@ -166,20 +130,20 @@ TEST_F(Interface, CountsWhatThePortDropsButNotWhatOnlyTheHostHasNoUseFor) {
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::ContainsRegex("^input_drops.*MTU")));
 }
 
-TEST_F(Interface, CountsWhatAPortBelowItDrops) {
+TEST_P(Interface, CountsWhatAPortBelowItDrops) {
   if (!ip({"add", "top", "type", "bridge", "mcast_snooping", "0"})) {
     GTEST_SKIP() << "the kernel has no bridge";
   }
   ASSERT_TRUE(ip({"set", "top", "addrgenmode", "none"}) && ip({"set", "top", "up"}));
   ASSERT_TRUE(ip({"set", "near", "master", "top"}) && ip({"set", "far", "mtu", "9000"}));
-  source = open_interface("top");
+  source = open("top");
   source->pull(Clock::now(), meter.tally());
   send("far", ipv4_frame("192.0.2.1", 4000), 50);
   source->tend();
   EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().dropped == 50; }));
 }
 
-TEST_F(Interface, FramesThatOnlyTheCaptureTakesHideNoDrops) {
+TEST_P(Interface, FramesThatOnlyTheCaptureTakesHideNoDrops) {
   ASSERT_TRUE(ip({"set", "far", "mtu", "9000"}));
   source->pull(Clock::now(), meter.tally());
   send("far", ethernet(0x0806, Buffer(46)), 100);
@@ -190,7 +154,7 @@ TEST_F(Interface, FramesThatOnlyTheCaptureTakesHideNoDrops) {
   EXPECT_EQ(meter.counters().dropped, 3U);
 }
 
-TEST_F(Interface, AHookOnThePortMakesNoDropsOfFramesThatWereCaptured) {
+TEST_P(Interface, AHookOnThePortMakesNoDropsOfFramesThatWereCaptured) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs.
   if (std::system("tc qdisc add dev near ingress && tc filter add dev near ingress u32 match ip dst 203.0.113.1") !=
       0) {
@@ -220,12 +184,12 @@ class Bridge : public Interface {
   Buffer frame = ethernet(0x86DD, join({ip_header("2001:db8::1", 60), Buffer(20)}));
 };
 
-TEST_F(Bridge, CountsASingleDropOfAPortButNotTheChatterThatItsHostHasNoUseFor) {
+TEST_P(Bridge, CountsASingleDropOfAPortButNotTheChatterThatItsHostHasNoUseFor) {
   ASSERT_TRUE(ip({"set", "far", "mtu", "9000"}));
   ASSERT_TRUE(ip({"add", "link", "near", "name", "side", "type", "macvlan"}));
   ASSERT_TRUE(ip({"set", "side", "addrgenmode", "none"}) && ip({"set", "side", "up"}));
   const auto new_drops = [&](const char* upper) {
-    source = open_interface(upper);
+    source = open(upper);
     source->pull(Clock::now(), meter.tally());
     send("far", ethernet(0x88CC, Buffer(46)), 100);
     send("far", ipv4_frame("192.0.2.1", 4000), 1);
@@ -238,13 +202,13 @@ TEST_F(Bridge, CountsASingleDropOfAPortButNotTheChatterThatItsHostHasNoUseFor) {
   EXPECT_EQ(new_drops("top"), 1U);
 }
 
-TEST_F(Bridge, NamesAPortThatHasNoCarrierWhileAnotherHasOne) {
+TEST_P(Bridge, NamesAPortThatHasNoCarrierWhileAnotherHasOne) {
   ASSERT_TRUE(ip({"add", "second", "type", "veth", "peer", "name", "other"}));
   for (const char* name : {"second", "other"}) {
     ASSERT_TRUE(ip({"set", name, "addrgenmode", "none"}) && ip({"set", name, "up"}));
   }
   ASSERT_TRUE(ip({"set", "near", "master", "top"}) && ip({"set", "second", "master", "top"}));
-  source = open_interface("top");
+  source = open("top");
   source->pull(Clock::now(), meter.tally());
   const auto comes_to_say = [&](const char* words) {
     return eventually([&] {
@@ -258,7 +222,7 @@ TEST_F(Bridge, NamesAPortThatHasNoCarrierWhileAnotherHasOne) {
   EXPECT_TRUE(comes_to_say("has just been down"));
 }
 
-TEST_F(Interface, ResumesAfterTheLinkWasDown) {
+TEST_P(Interface, ResumesAfterTheLinkWasDown) {
   ASSERT_TRUE(ip({"set", "near", "down"}));
   source->pull(Clock::now(), meter.tally());
   EXPECT_THAT(troubles_of(*source),
@@ -271,9 +235,9 @@ TEST_F(Interface, ResumesAfterTheLinkWasDown) {
   EXPECT_TRUE(eventually([&] { return source->troubles().empty(); }));
 }
 
-TEST_F(Interface, SaysThatItWasDownOrHadNoCarrierBetweenTwoLooks) {
+TEST_P(Interface, SaysThatItWasDownOrHadNoCarrierBetweenTwoLooks) {
   for (const char* end : {"near", "far"}) {
-    source = open_interface("near");
+    source = open("near");
     source->pull(Clock::now(), meter.tally());
     ASSERT_TRUE(eventually([&] { return source->troubles().empty(); }));
     ASSERT_TRUE(ip({"set", end, "down"}) && ip({"set", end, "up"}));
@@ -287,8 +251,8 @@ TEST_F(Interface, SaysThatItWasDownOrHadNoCarrierBetweenTwoLooks) {
   }
 }
 
-TEST_F(Interface, NamesARouterWhoseCopiesStopThoughOtherTrackedTrafficComes) {
-  source = open_interface("near", {Tunnel::kErspan, {Prefix::parse("198.51.100.1")}, {Prefix::parse("192.0.2.9")}});
+TEST_P(Interface, NamesARouterWhoseCopiesStopThoughOtherTrackedTrafficComes) {
+  source = open("near", {Tunnel::kErspan, {Prefix::parse("198.51.100.1")}, {Prefix::parse("192.0.2.9")}});
   const Buffer inner = ipv4_frame("192.0.2.1", 100);
   const Buffer copy = carrying("192.0.2.9", 47, join({halves({0x1000, 0x88BE, 0, 1, 0x1000, 0, 0, 0}), inner}));
   Time now = Clock::now();
@@ -307,7 +271,7 @@ TEST_F(Interface, NamesARouterWhoseCopiesStopThoughOtherTrackedTrafficComes) {
   EXPECT_FALSE(run(1));
 }
 
-TEST_F(Interface, TellsASilentLinkFromOneWithNoCarrier) {
+TEST_P(Interface, TellsASilentLinkFromOneWithNoCarrier) {
   const Time start = Clock::now();
   source->pull(start, meter.tally());
   ASSERT_TRUE(eventually([&] { return source->troubles().empty(); }));
@@ -317,7 +281,7 @@ TEST_F(Interface, TellsASilentLinkFromOneWithNoCarrier) {
   EXPECT_TRUE(eventually([&] { return source->troubles().at(0).cause == "input_no_carrier"; }));
 }
 
-TEST_F(Interface, SaysWhenFramesAreFarOverItsMtu) {
+TEST_P(Interface, SaysWhenFramesAreFarOverItsMtu) {
   ASSERT_TRUE(ip({"set", "near", "mtu", "9000"}));
   ASSERT_TRUE(ip({"set", "far", "mtu", "9000"}));
   source->pull(Clock::now(), meter.tally());
@@ -331,7 +295,7 @@ TEST_F(Interface, SaysWhenFramesAreFarOverItsMtu) {
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload")));
 }
 
-TEST_F(Interface, TurnsReceiveOffloadOffAndSaysWhenItIsOn) {
+TEST_P(Interface, TurnsReceiveOffloadOffAndSaysWhenItIsOn) {
   const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ethtool_value value{ETHTOOL_SGRO, 1};
   ifreq request{.ifr_ifrn = {"near"}};
@@ -340,18 +304,18 @@ TEST_F(Interface, TurnsReceiveOffloadOffAndSaysWhenItIsOn) {
   source->tend();
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload")));
 
-  source = open_interface("near");
+  source = open("near");
   value.cmd = ETHTOOL_GGRO;
   ASSERT_EQ(::ioctl(socket.fd(), SIOCETHTOOL, &request), 0);
   EXPECT_EQ(value.data, 0U);
   EXPECT_THAT(troubles_of(*source), testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
 }
 
-TEST_F(Interface, TurnsReceiveOffloadOffAtThePortsBelowIt) {
+TEST_P(Interface, TurnsReceiveOffloadOffAtThePortsBelowIt) {
   if (!ip({"add", "top", "type", "bridge"}) || !ip({"set", "near", "master", "top"}) || !ip({"set", "top", "up"})) {
     GTEST_SKIP() << "the kernel has no bridge";
   }
-  source = open_interface("top");
+  source = open("top");
   const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ethtool_value value{ETHTOOL_SGRO, 1};
   ifreq request{.ifr_ifrn = {"near"}};
@@ -359,11 +323,11 @@ TEST_F(Interface, TurnsReceiveOffloadOffAtThePortsBelowIt) {
   ASSERT_EQ(::ioctl(socket.fd(), SIOCETHTOOL, &request), 0);
   source->tend();
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload: The interface near")));
-  EXPECT_THAT(troubles_of(*open_interface("top")),
+  EXPECT_THAT(troubles_of(*open("top")),
               testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
 }
 
-TEST_F(Interface, APortsOwnChatterDoesNotPassForItsMirror) {
+TEST_P(Interface, APortsOwnChatterDoesNotPassForItsMirror) {
   Time now = Clock::now();
   for (int tick = 0; tick < 100; ++tick) {
     send("far", ipv4_frame("192.0.2.1", 100), 1);
@@ -377,7 +341,7 @@ TEST_F(Interface, APortsOwnChatterDoesNotPassForItsMirror) {
   }
 }
 
-TEST_F(Interface, IsLostWhenAnotherTakesItsName) {
+TEST_P(Interface, IsLostWhenAnotherTakesItsName) {
   ASSERT_TRUE(ip({"set", "near", "down"}) && ip({"set", "near", "name", "spare", "up"}));
   ASSERT_TRUE(ip({"add", "near", "type", "veth", "peer", "name", "other"}));
   source->tend();
@@ -385,7 +349,7 @@ TEST_F(Interface, IsLostWhenAnotherTakesItsName) {
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_down")));
 }
 
-TEST_F(Interface, SaysWhenNothingThatArrivesIsIp) {
+TEST_P(Interface, SaysWhenNothingThatArrivesIsIp) {
   const Time start = Clock::now();
   for (int tick = 0; tick < 40; ++tick) {
     send("far", ethernet(0x88E5, Buffer(100)), 1);
@@ -394,7 +358,7 @@ TEST_F(Interface, SaysWhenNothingThatArrivesIsIp) {
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_unreadable")));
 }
 
-TEST_F(Interface, DatesABacklogByWhenItArrived) {
+TEST_P(Interface, DatesABacklogByWhenItArrived) {
   source->pull(Clock::now(), meter.tally());
   const Time before = Clock::now();
   send("far", ipv4_frame("192.0.2.1", 20), 1);
@@ -406,7 +370,7 @@ TEST_F(Interface, DatesABacklogByWhenItArrived) {
   EXPECT_LT(meter.passed().at(0).first.to, after + std::chrono::milliseconds(50));
 }
 
-TEST_F(Interface, OverlapsWithWhatIsStackedOnIt) {
+TEST_P(Interface, OverlapsWithWhatIsStackedOnIt) {
   using Names = std::vector<std::string>;
   if (!ip({"add", "link", "near", "name", "middle", "type", "macvlan"}) || !ip({"add", "top", "type", "bridge"})) {
     GTEST_SKIP() << "the kernel has no macvlan or no bridge";
@@ -417,12 +381,19 @@ TEST_F(Interface, OverlapsWithWhatIsStackedOnIt) {
   EXPECT_EQ(overlap_among(Names{"top", "far"}), "");
 }
 
-TEST_F(Interface, SaysWhenItIsGone) {
+TEST_P(Interface, SaysWhenItIsGone) {
   ASSERT_TRUE(ip({"delete", "near"}));
   ASSERT_TRUE(meter.pull_until(*source, [&] { return source->lost(); }));
   EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::HasSubstr("disappeared")));
-  EXPECT_THAT([] { open_interface("near"); }, refuses("\"near\": No such device"));
+  EXPECT_THAT([] { open("near"); }, refuses("\"near\": No such device"));
 }
+
+std::string name_of_way(const testing::TestParamInfo<CaptureWay>& info) {
+  return std::string(kCaptureWayNames.at(raw(info.param)));
+}
+
+INSTANTIATE_TEST_SUITE_P(By, Interface, testing::Values(CaptureWay::kAuto, CaptureWay::kRing), name_of_way);
+INSTANTIATE_TEST_SUITE_P(By, Bridge, testing::Values(CaptureWay::kAuto, CaptureWay::kRing), name_of_way);
 
 }  // namespace
 }  // namespace tallycast::ingest

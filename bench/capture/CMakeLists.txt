@@ -1,0 +1,3 @@
+add_executable(capture_benchmark main.cpp)
+tallycast_defaults(capture_benchmark)
+target_link_libraries(capture_benchmark PRIVATE tallycast_ingest)
