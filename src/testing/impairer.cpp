@@ -98,26 +98,16 @@ bool Impairer::loses(Link& link) {
   return link.losing;
 }
 
-Buffer& Impairer::post(Time due, NodeId from, std::size_t segment, std::size_t reader) {
+Buffer& Impairer::post(Time due, NodeId from, Bytes train, std::size_t segment, std::size_t reader) {
   ++readers_.at(reader).parcels;
   Parcels& parcels = throttled_ ? arriving_ : readers_.at(reader).due;
-  if (spare_.empty()) {
-    return parcels.emplace(due, Parcel{from, reader, {.segment = segment}})->second.train.bytes;
-  }
-  spare_.back().key() = due;
-  Parcel& parcel = parcels.insert(std::move(spare_.back()))->second;
-  spare_.pop_back();
-  parcel.from = from;
-  parcel.reader = reader;
-  parcel.train.segment = segment;
-  parcel.train.bytes.clear();
-  return parcel.train.bytes;
+  return parcels.emplace(due, Parcel{from, reader, {{train.begin(), train.end()}, segment}})->second.train.bytes;
 }
 
-void Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
+std::optional<Delivery> Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
   if (deaf_) {
     lose(delivery);
-    return;
+    return std::nullopt;
   }
   const std::scoped_lock held(receiving_);
   const NodeId from = delivery.from.value_or(NodeId{});
@@ -129,9 +119,11 @@ void Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
   const Way way = impairment_.way ? impairment_.way(role_of(from), index_of(from), sent, bytes) : Way{};
   const Time due = sent + way.delay + (beside ? Duration{} : impairment_.delay);
   const Duration jitter = beside ? Duration{} : impairment_.jitter;
-  Buffer* on_time = nullptr;
+  // So many of the train's first bytes are on time. From its first gap on, those that are get copied.
+  std::size_t whole = 0;
+  Buffer* with_gaps = nullptr;
   const auto alone = [&](Bytes datagram, Duration later) {
-    Writer(post(due + later, from, datagram.size(), reader)).append(datagram);
+    post(due + later, from, datagram, datagram.size(), reader);
   };
   delivery.for_each([&](Bytes datagram) {
     if ((!links_.empty() && loses(links_[raw(from)])) || (way.loss > 0 && uniform() < way.loss)) {
@@ -145,11 +137,25 @@ void Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
       alone(datagram, up_to(jitter) + up_to(std::chrono::milliseconds(2)));
     } else if (jitter > Duration{}) {
       alone(datagram, up_to(jitter));
+    } else if (datagram.data() == delivery.bytes.subspan(whole).data()) {
+      whole += datagram.size();
     } else {
-      on_time = on_time != nullptr ? on_time : &post(due, from, delivery.segment, reader);
-      Writer(*on_time).append(datagram);
+      if (with_gaps == nullptr) {
+        with_gaps = &post(due, from, delivery.bytes, delivery.segment, reader);
+        with_gaps->resize(whole);
+      }
+      Writer(*with_gaps).append(datagram);
     }
   });
+  if (with_gaps != nullptr || whole == 0) {
+    return std::nullopt;
+  }
+  const Parcels& earlier = readers_.at(reader).due;
+  if (due <= now && !throttled_ && arriving_.empty() && (earlier.empty() || due < earlier.begin()->first)) {
+    return Delivery{from, delivery.bytes.first(whole), delivery.segment, now - due};
+  }
+  post(due, from, delivery.bytes.first(whole), delivery.segment, reader);
+  return std::nullopt;
 }
 
 // Each fate is left open for as long as the queue allows, so that the other readers can hand in what came earlier.
@@ -171,9 +177,6 @@ bool Impairer::pop(Parcels::node_type& node, Time now, std::size_t reader, Time&
   const std::scoped_lock held(receiving_);
   pass_through_throttle(now);
   Recipient& own = readers_.at(reader);
-  if (node && spare_.size() < kMostSpare) {
-    spare_.push_back(std::move(node));
-  }
   if (!own.due.empty() && own.due.begin()->first <= now) {
     node = own.due.extract(own.due.begin());
     --own.parcels;

@@ -31,7 +31,7 @@ class Impairer final : public Interposer {
 
   [[nodiscard]] bool impairs_receiving() const override { return deaf_ || damages_ || throttled_; }
   [[nodiscard]] Duration least_delay() const override { return throttled_ ? Duration{} : least_delay_.load(); }
-  void take(const Delivery& delivery, Time now, std::size_t reader) override;
+  std::optional<Delivery> take(const Delivery& delivery, Time now, std::size_t reader) override;
   Time release(Time now, absl::FunctionRef<void(const Delivery&)> deliver, std::size_t reader) override;
   [[nodiscard]] bool impairs_sending() const override { return mute_ || throttled_; }
   void send(NodeId to, Bytes train, std::size_t segment) override;
@@ -54,7 +54,6 @@ class Impairer final : public Interposer {
     bool losing = false;
     std::uint64_t left = 0;
   };
-  static constexpr std::size_t kMostSpare = 256;
 
   double uniform() { return static_cast<double>(random_() >> 11U) * 0x1p-53; }
   /// How many trials it takes to succeed once. One draw then serves a whole run of datagrams.
@@ -63,8 +62,8 @@ class Impairer final : public Interposer {
   bool loses(Link& link);
   Duration up_to(Duration most) { return std::chrono::duration_cast<Duration>(most * uniform()); }
   void lose(const Delivery& train);
-  /// The empty train of a new parcel.
-  Buffer& post(Time due, NodeId from, std::size_t segment, std::size_t reader);
+  /// Makes a parcel of a copy of the train, and returns that.
+  Buffer& post(Time due, NodeId from, Bytes train, std::size_t segment, std::size_t reader);
   void pass_through_throttle(Time now);
   /// Swaps `node` for the reader's next parcel if that is due. If not, sets `next`.
   bool pop(Parcels::node_type& node, Time now, std::size_t reader, Time& next);
@@ -95,7 +94,6 @@ class Impairer final : public Interposer {
   /// What the throttle has yet to admit or drop, by when it reached the host.
   Parcels arriving_;
   std::array<Recipient, kQueues> readers_;
-  std::vector<Parcels::node_type> spare_;
 
   InheritingMutex sending_;
   Throttle outward_;

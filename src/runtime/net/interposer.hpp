@@ -22,8 +22,9 @@ class Interposer {
   [[nodiscard]] virtual bool impairs_receiving() const = 0;
   /// No datagram is due sooner than this after it has reached its socket.
   [[nodiscard]] virtual Duration least_delay() const = 0;
-  /// `delivery.from` must be set. The reader of each socket has a number below kQueues.
-  virtual void take(const Delivery& delivery, Time now, std::size_t reader) = 0;
+  /// `delivery.from` must be set. The reader of each socket has a number below kQueues. A train that is whole, due and
+  /// next in turn is not copied: it is returned, as having waited since it was due.
+  virtual std::optional<Delivery> take(const Delivery& delivery, Time now, std::size_t reader) = 0;
   /// Passes on the reader's deliveries that are due, as having waited since they were, and returns when more will be.
   virtual Time release(Time now, absl::FunctionRef<void(const Delivery&)> deliver, std::size_t reader) = 0;
 

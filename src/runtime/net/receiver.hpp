@@ -27,30 +27,15 @@ class Receiver {
   Receiver(const Socket& socket, Touch touch);
 
   /// Calls `take(delivery, now)` for a batch of trains, and returns whether more may be waiting. Never blocks.
-  /// With `room`, it is as in Inbox::receive, but delayed trains lie elsewhere.
+  /// With `room`, it is as in Inbox::receive, but some delayed trains lie elsewhere.
   bool receive(Queue queue, const auto& take, std::span<std::uint8_t> room = {}) {
-    Interposer* between = socket_->interposer();
-    const Time looked = between != nullptr ? Clock::now() : kLongAgo;
+    if (Interposer* between = socket_->interposer(); between != nullptr) [[unlikely]] {
+      return receive_through(*between, queue, take, room);
+    }
     const std::span<const Delivery> deliveries = inbox_.receive(queue, room);
-    if (between != nullptr && !inbox_.was_full()) [[unlikely]] {
-      nothing_due_until_.at(raw(queue)) = looked + between->least_delay();
-    }
-    std::atomic<Time>& delayed = delayed_until_.at(raw(queue));
-    bool has_delayed = delayed.load(std::memory_order_relaxed) != kNever;
-    if (deliveries.empty() && !has_delayed) {
-      return false;
-    }
-    const Time now = Clock::now();
+    const Time now = deliveries.empty() ? kLongAgo : Clock::now();
     for (const Delivery& delivery : deliveries) {
-      if (between != nullptr && between->impairs_receiving() && delivery.from && !delivery.bytes.empty()) [[unlikely]] {
-        between->take(delivery, now, raw(queue));
-        has_delayed = true;
-      } else {
-        take(delivery, now);
-      }
-    }
-    if (between != nullptr && has_delayed) [[unlikely]] {
-      delayed = between->release(now, [&](const Delivery& delivery) { take(delivery, now); }, raw(queue));
+      take(delivery, now);
     }
     return inbox_.was_full();
   }
@@ -64,11 +49,13 @@ class Receiver {
   void wake() const;
 
  private:
+  bool receive_through(Interposer& between, Queue queue, absl::FunctionRef<void(const Delivery&, Time)> take,
+                       std::span<std::uint8_t> room);
   Wakening wait(Time deadline, Queues watched, int wake) const;  // NOLINT(modernize-use-nodiscard): it also waits.
 
   const Socket* socket_;
   Descriptor wake_;
-  /// By queue: when the Interposer next has something.
+  /// By queue: when the next train that is known of may be due.
   std::array<std::atomic<Time>, kQueues> delayed_until_;
   /// By queue: what is still in the socket is not due before then, so a shorter wait need not watch that.
   std::array<std::atomic<Time>, kQueues> nothing_due_until_;

@@ -45,20 +45,20 @@ Outcome impair(const Impairment& impairment) {
     for (std::uint64_t number = step * kPerTrain; number < std::min((step + 1) * kPerTrain, kDatagrams); ++number) {
       Writer{train}(number);
     }
+    const auto deliver = [&](const Delivery& delivery) {
+      delivery.for_each([&](Bytes datagram) {
+        const std::uint64_t number = parse<std::uint64_t>(datagram).value();
+        if (delivery.from == rig::kSwitch) {
+          outcome.copies.at(number).emplace_back(kStep * (step - (number / kPerTrain)));
+        }
+      });
+    };
     for (const NodeId from : {rig::kSwitch, rig::witness(0)}) {
-      impairer.take({from, train, 8}, now, 0);
+      if (const std::optional<Delivery> due = impairer.take({from, train, 8}, now, 0)) {
+        deliver(*due);
+      }
     }
-    impairer.release(
-        now,
-        [&](const Delivery& delivery) {
-          delivery.for_each([&](Bytes datagram) {
-            const std::uint64_t number = parse<std::uint64_t>(datagram).value();
-            if (delivery.from == rig::kSwitch) {
-              outcome.copies.at(number).emplace_back(kStep * (step - (number / kPerTrain)));
-            }
-          });
-        },
-        0);
+    impairer.release(now, deliver, 0);
   }
   impairer.report(outcome.metrics);
   return outcome;
@@ -82,6 +82,20 @@ TEST(Impairer, EachSendersWayAddsItsOwnDelayAndLoss) {
   EXPECT_NEAR(far.loss(), 0.1, 0.01);
   EXPECT_EQ(far.share([](const std::vector<Duration>& copies) { return copies.empty() || copies[0] == 39ms; }), 1);
   EXPECT_EQ(bytes_from_switch, kDatagrams * (8 + kNetworkOverhead));
+}
+
+TEST(Impairer, PassesATrainThatIsDueUncopiedButNeverBeforeAnEarlierOne) {
+  Impairer impairer(rig::replica(0));
+  impairer.impair({.delay = 5ms});
+  const Buffer train(16);
+  const Delivery due = impairer.take({rig::kSwitch, train, 8, 7ms}, rig::kStart, 0).value_or(Delivery{});
+  EXPECT_EQ(due.bytes.data(), train.data());
+  EXPECT_EQ(due.waited, 2ms);
+  EXPECT_FALSE(impairer.take({rig::kSwitch, train, 8, 4ms}, rig::kStart, 0));
+  EXPECT_FALSE(impairer.take({rig::kSwitch, train, 8, 6ms}, rig::kStart + 10ms, 0));
+  std::vector<Duration> waits;
+  impairer.release(rig::kStart + 10ms, [&](const Delivery& one) { waits.push_back(one.waited); }, 0);
+  EXPECT_EQ(waits, (std::vector<Duration>{9ms, 1ms}));
 }
 
 TEST(Impairer, LosesTheShareAskedForInBurstsOfTheMeanLength) {

@@ -76,5 +76,23 @@ TEST_F(Delayed, AListWakesNobodyAndIsDatedByTheEndOfItsDelay) {
   EXPECT_LE(came, arrived + kDelay);
 }
 
+TEST_F(Delayed, ATrainThatIsReceivedInPlaceWaitsInTheSocketAndIsNotCopied) {
+  constexpr Duration kShort = 15ms;
+  Impairer::of(to).impair({.delay = kShort});
+  Buffer room(Inbox::kLargestTrain);
+  const Time sent = send(Kind::kRatesLater);
+  std::optional<Time> came;
+  // Once as it reaches the socket, and once when the delay ends.
+  for (int wakes = 0; wakes < 2 && !came; ++wakes) {
+    receiver.wait_for(Queue::kCanWait, kNever);
+    const auto take = [&](const Delivery& delivery, Time now) {
+      EXPECT_EQ(delivery.bytes.data(), room.data());
+      came = now - delivery.waited;
+    };
+    receiver.receive(Queue::kCanWait, take, room);
+  }
+  EXPECT_GE(came, sent + kShort);
+}
+
 }  // namespace
 }  // namespace tallycast
