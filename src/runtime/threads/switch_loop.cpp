@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/base/timers.hpp"
+#include "protocol/machine/places.hpp"
 
 namespace tallycast {
 namespace {
@@ -12,17 +13,29 @@ constexpr Duration kMostSwitchReceiving = std::chrono::milliseconds(1);
 constexpr std::size_t kPortsPerSender = 50;
 /// A port that meters costs a send in every batch, and signals that fill a sender leave nothing for the updates.
 constexpr std::size_t kMetersPerSender = 14;
-/// For fewer ports than this, the loop sends a rise sooner than it could wake a thread for it.
+/// For fewer ports than this, the loop sends a rise sooner than it could wake a thread for it. On a map it may have to
+/// serve the other regions too.
 constexpr std::size_t kFewPorts = 32;
 
 unsigned port_senders(const Cluster& cluster, NodeId self) {
   if (cluster.tuning.switch_threads > 0) {
     return cluster.tuning.switch_threads;
   }
-  const std::size_t ports = role_of(self) == Role::kLeaf ? cluster.replicas.size() / cluster.leaves.size()
-                                                         : cluster.replicas.size() + cluster.leaves.size();
+  const Places places(cluster);
+  const auto served = [&](Role role) {
+    std::size_t count = 0;
+    for (const RegionId region : places.regions_from(places.region_of(self), role)) {
+      count += places.regions_from(region, role_of(self)).front() == places.region_of(self)
+                   ? places.nodes_in(region, role).size()
+                   : 0;
+    }
+    return count;
+  };
+  const std::size_t ports = role_of(self) == Role::kLeaf
+                                ? served(Role::kReplica) / places.nodes_in(places.region_of(self), Role::kLeaf).size()
+                                : served(Role::kReplica) + served(Role::kLeaf);
   const std::size_t share = cluster.aggregators.empty() ? kMetersPerSender : kPortsPerSender;
-  const auto wanted = static_cast<unsigned>(ports < kFewPorts ? 0 : (ports + share - 1) / share);
+  const auto wanted = static_cast<unsigned>(ports * places.regions() < kFewPorts ? 0 : (ports + share - 1) / share);
   return std::min(wanted, std::thread::hardware_concurrency() / 4);
 }
 

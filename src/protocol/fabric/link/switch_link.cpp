@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 /// Replicas are many, so they give a leaf time to restart before they burden the switches.
 constexpr Duration kReplicaUnfed = 3s;
+/// A region's switch has a part of the frames, and each of its batches costs as many wake-ups as a lone switch's.
+constexpr Duration kShortestBatchOnMap = 1ms;
 
 constexpr SwitchSet bit_of(std::size_t index) { return static_cast<SwitchSet>(1U << index); }
 constexpr SwitchSet all_of(std::size_t switches) { return static_cast<SwitchSet>((1U << switches) - 1); }
@@ -75,13 +77,14 @@ Duration batch_interval(const Cluster& cluster) {
       interval += replica.serves_peers ? 12us : 5us;
     }
   }
-  return std::clamp<Duration>(interval, timers::kShortestBatch, timers::kLongestBatch);
+  return std::clamp<Duration>(interval, cluster.paths.empty() ? timers::kShortestBatch : kShortestBatchOnMap,
+                              timers::kLongestBatch);
 }
 
 Duration stamping_interval(const Context& context) {
   const Duration batch = batch_interval(context.cluster);
   const bool can_wait = context.places.regions() > 1 && !context.has_takers_of_updates();
-  return can_wait ? std::max(timers::kLongestBatch - batch, batch) : batch;
+  return can_wait ? batch * std::max<std::int64_t>((timers::kLongestBatch - (batch / 2)) / batch, 1) : batch;
 }
 
 SwitchLink::SwitchLink(Context& context, Interest interest, const Buffer& groups)
