@@ -230,6 +230,26 @@ TEST_P(RegionalWaysRules, AReplicaTurnsToAnotherRegionWithin150Milliseconds) {
   }
 }
 
+TEST_P(RegionalWaysRules, ASecondAfterItsCoreReturnsAReplicaCostsWhatItDidBefore) {
+  ThreeRegions sim;
+  sim.kill(kHome, {Role::kAggregator});
+  sim.run_for(500ms);
+  const Fabric::RuleId loss =
+      sim.world.fabric.drop(of_kind({Kind::kFastWelcome}) & from({switch_id(2)}) & to({kOutpost}));
+  sim.run_for(timers::kFastBeat);
+  sim.world.fabric.lift(loss);
+  sim.run_for(300ms);
+  sim.attack(kNear);
+  const Match repeats = of_kind({Kind::kRatesAgain}) & to({kOutpost});
+  insist(sim.count(repeats, 200ms) > 0, "a lossy stand-in sends no repeats");
+  sim.start(kHome, Role::kAggregator);
+  sim.run_for(1100ms);
+  sim.attack(kNear);
+  const Match from_abroad = reports() & to({kOutpost}) & sim.crossing();
+  insist(sim.count([&](const Packet& one) { return repeats(one) || from_abroad(one); }, 500ms) == 0,
+         "it still takes repeats, or another region's rates", "P10");
+}
+
 TEST_P(RegionalWaysRules, ACoreThatRestartsBeforeItIsMissedLosesNoFlood) {
   for (const Role lost : {Role::kSwitch, Role::kAggregator}) {
     ThreeRegions sim;

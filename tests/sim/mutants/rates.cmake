@@ -16,7 +16,7 @@ mutant(stall_hurries_rollups RollupsHurryForEmptyTicksAndNotForAStall P10 exact/
        "says_empty && situation.holding.empty()" "true")
 
 # Few copies of a rise are enough.
-mutant(loss_unnoticed AReplicaThatLosesAnAnswerGetsEveryRepeat P8 fast/lane/link.cpp "now + timers::kLossKept" "now")
+mutant(loss_unnoticed AReplicaThatLosesAnAnswerGetsEveryRepeat P8 fast/lane/link.cpp "source.lost = now;" "")
 mutant(no_last_repeat TheLastRepeatReachesAReplicaThatHasLostNothingBefore P8 fast/lane/rate_sender.cpp "{true, false}" "{false}")
 mutant(only_its_pair AReplicaWhoseTwoSwitchesDieTurnsToTheOthers P8 fast/lane/link.cpp "prompt < kWays;" "used < kWays;")
 mutant(rise_passed_once AChanceLossOnEachPathDelaysNoFlag P8 fast/lane/relay.cpp "if (kind == Kind::kRates)" "if (false)")

@@ -17,7 +17,7 @@ mutant(rivals_meet_at_once ARoutersTwoOwnersAreNotAddedUpWhenTwoHalvesOfARegionR
 mutant(news_is_acted_on_at_once ARoutersTwoOwnersAreNotAddedUpWhenACutOfRegionsHeals P8 fast/lane/grapevine.cpp
        "now - changed >= kActedOn" "true")
 mutant(returns_at_once NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndReturns P8 fast/lane/ways.cpp
-       "> timers::kRecovered" "> Duration{}")
+       "> recovery" "> Duration{}")
 mutant(returned_core_covers ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook P8 fast/lane/ways.cpp
        "now - contact.failed > timers::kTooOld" "true")
 mutant(sums_have_one_keeper ARegionThatKeptItsOwnTimeDuringACutRaisesNoFalseFlagAsThatHeals P8 fast/meter/meter.cpp

@@ -35,11 +35,7 @@ std::vector<NodeId> two_leaves(const Cluster& cluster, NodeId self) {
 }  // namespace
 
 FastLink::FastLink(Context& context, Time now)
-    : context_(&context),
-      run_(context.random()),
-      ways_(context, now),
-      started_(now),
-      lossy_until_(now + timers::kLossAssumed) {
+    : context_(&context), run_(context.random()), ways_(context, now), promised_(now), started_(now) {
   for (const NodeId leaf : two_leaves(context.cluster, context.self)) {
     leaves_.push_back({leaf, now});
   }
@@ -94,7 +90,7 @@ void FastLink::note_loss(FastSource& source, const FastWelcome& welcome, bool wa
   // A leaf has no epoch, and so seems to be known at its first answer.
   if (was_known && source.asked != kLongAgo &&
       welcome.asked - std::max(source.asked, paused_until_) > timers::kMissedBeat) {
-    lossy_until_ = now + timers::kLossKept;
+    source.lost = now;
   }
   source.asked = std::max(source.asked, welcome.asked);
 }
@@ -195,6 +191,14 @@ void FastLink::greet_switches(const SwitchWays::Contact& contact, std::uint16_t 
   }
 }
 
+bool FastLink::is_lossy(Time now) const {
+  const auto has_lost = [now](const FastSource& source) { return now < source.lost + timers::kLossKept; };
+  return now < started_ + timers::kLossAssumed || !hears_a_switch(now) || std::ranges::any_of(leaves_, has_lost) ||
+         std::ranges::any_of(
+             ways_.cores().first(ways_.cores_used()),
+             [&](const SwitchWays::Contact& contact) { return std::ranges::any_of(contact.switches, has_lost); });
+}
+
 void FastLink::greet_cores(std::uint16_t feeds, Time now) {
   const bool is_meter = role_of(context_->self) == Role::kAggregator;
   const bool needs_all = (feeds & kSignalFeed) != 0;
@@ -205,10 +209,13 @@ void FastLink::greet_cores(std::uint16_t feeds, Time now) {
     const std::size_t all = contact.switches.size();
     if (nth < ways_.cores_used()) {
       greet_switches(contact, feeds, needs_all ? all : switches_in_use(contact.switches, now), now);
+    } else if (nth < cores_greeted_ && !needs_all) {
+      greet_switches(contact, kLeave, all, now);
     } else if (now >= due_) {
       greet_switches(contact, of_far, needs_all || is_meter ? all : 0, now);
     }
   }
+  cores_greeted_ = ways_.cores_used();
 }
 
 void FastLink::note_lateness(Time now) {
@@ -230,10 +237,12 @@ Time FastLink::poll(Time now) {
     starved_at_ = kNever;
     due_ = now > std::exchange(direct_until_, now + timers::kFastSilence) ? now : due_;
   }
-  Time review_due = ways_.review(now);
+  // A meter that has restarted may wait for a rumour. Where there is none, it need only outlast the old traffic.
+  const Duration recovery = grapevine_.rumour() != Rumour{} ? timers::kRecovered : timers::kTooOld + timers::kFastBeat;
+  Time review_due = ways_.review(recovery, now);
   if (now >= std::min({due_, extra_at_, review_due})) {
     greet(now);
-    review_due = ways_.review(now);
+    review_due = ways_.review(recovery, now);
   }
   return promised_ = std::min({due_, extra_at_, starved_at_, review_due});
 }
@@ -243,12 +252,12 @@ void FastLink::greet(Time now) {
   const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
                           std::ranges::any_of(leaves_, [now](const FastSource& leaf) { return leaf.answers(now); });
   seeks_time_ = now < started_ + NodeTime::kSettling || !hears_a_switch(now);
-  const bool is_lossy = now < lossy_until_ || !hears_a_switch(now);
-  const std::uint16_t feeds = is_lossy || is_fabric(context_->self) ? feeds_ : feeds_ & ~kRepeatFeed;
+  const bool may_lose = is_lossy(now);
+  const std::uint16_t feeds = may_lose || is_fabric(context_->self) ? feeds_ : feeds_ & ~kRepeatFeed;
   // Rates are light without their repeats, so they come straight from the switches, and from the leaves only in need.
   const std::uint16_t direct = has_leaves ? feeds & kRateFeed : feeds;
   const std::span pair = std::span(switches_).first(std::min(ways_.cores().front().switches.size(), kWays));
-  is_sound_ = std::ranges::all_of(pair, [now](const FastSource& own) { return own.is_prompt(now); }) && !is_lossy;
+  is_sound_ = std::ranges::all_of(pair, [now](const FastSource& own) { return own.is_prompt(now); }) && !may_lose;
   greet_cores(direct, now);
   if (now >= due_) {
     const std::uint16_t of_leaves = !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed;

@@ -29,7 +29,7 @@ class FastLink {
   FastLink& operator=(FastLink&&) = delete;
   ~FastLink() = default;
 
-  /// A feed that is new is asked for at the next poll. One that is no longer wanted lapses.
+  /// A feed that is new is asked for at the next poll. One that is no longer wanted lapses, but for the repeats.
   void want(std::uint16_t feeds);
   /// For an admitted frame.
   void on_welcome(const Frame& frame, Time now);
@@ -78,6 +78,8 @@ class FastLink {
   [[nodiscard]] static std::size_t switches_in_use(std::span<const FastSource> switches, Time now);
   /// Greets the first `used`, and the others only for what its leaves lack.
   void greet_switches(const SwitchWays::Contact& contact, std::uint16_t feeds, std::size_t used, Time now);
+  /// The ways that it uses now may lose a rise.
+  [[nodiscard]] bool is_lossy(Time now) const;
   void greet_cores(std::uint16_t feeds, Time now);
   void greet(Time now);
   /// A node that was late itself has not listened or asked meanwhile, so it infers no silence or loss from that time.
@@ -90,9 +92,11 @@ class FastLink {
   SwitchWays ways_;
   std::span<FastSource> switches_ = ways_.switches();
   NodeTime time_{*context_, switches_};
+  /// How many cores its last Hellos asked for feeds.
+  std::size_t cores_greeted_ = 1;
   bool is_recalled_ = false;
   /// The time by which it last asked to be polled.
-  Time promised_ = kNever;
+  Time promised_;
   /// The home leaf and one more, if the node has leaves.
   std::vector<FastSource> leaves_;
   Time due_ = kLongAgo;
@@ -104,7 +108,6 @@ class FastLink {
   Time starved_at_ = kNever;
   Time direct_until_ = kLongAgo;
   Time started_;
-  Time lossy_until_;
   /// When its Hellos were last late, which is no loss.
   Time paused_until_ = kLongAgo;
   /// When the first Hello left of those that have all been answered late, and when a later one last was.

@@ -36,6 +36,12 @@ void FastRelay::Audience::renew(NodeId port, std::size_t trunk_bytes, Time now) 
   }
 }
 
+void FastRelay::Audience::end(NodeId port) {
+  if (std::exchange(known_.at(raw(port)), {}).renewed != kLongAgo) {
+    recount_due_ = kLongAgo;
+  }
+}
+
 const FastRelay::Ports& FastRelay::Audience::ports(Time now) {
   if (now >= recount_due_) {
     recount_due_ = kNever;
@@ -142,6 +148,8 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
   rumour_.merge(hello.rumour);
   const std::size_t trunk_bytes = paths_.on_hello(from, hello.route_bytes, now);
   const Feeds half = from == halves_.spared() ? kNoFeed : kSignalFeed;
+  const Greeting& last = greetings_.at(raw(from));
+  const bool is_latest = hello.run == last.run && hello.asked >= last.asked;
   for (const auto& [feed, audience] : {std::pair(kSignalFeed, &for_signals_),
                                        {half, &for_half_},
                                        {kSumsFeed, &for_sums_},
@@ -149,6 +157,8 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
                                        {kRepeatFeed, &for_repeats_}}) {
     if ((hello.feeds & feed) != 0) {
       audience->renew(from, trunk_bytes, now);
+    } else if (is_latest && (hello.feeds & (feed == kRepeatFeed ? kLeave | kRateFeed : kLeave)) != 0) {
+      audience->end(from);
     }
   }
   const Reckoning before = clock_.reckoning(now);

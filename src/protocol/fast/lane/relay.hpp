@@ -36,6 +36,7 @@ class FastRelay final : public Machine {
   class Audience {
    public:
     void renew(NodeId port, std::size_t trunk_bytes, Time now);
+    void end(NodeId port);
     const Ports& ports(Time now);
 
    private:

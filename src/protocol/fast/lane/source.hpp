@@ -15,6 +15,8 @@ struct FastSource {
   Time heard;
   /// When the last Hello of the beat that it answered left.
   Time asked = kLongAgo;
+  /// When it last turned out that a Hello of the beat, or its answer, was lost.
+  Time lost = kLongAgo;
   PeerClock clock;
   /// Its run's name, if that last said that it keeps the time.
   std::uint32_t keeper = 0;

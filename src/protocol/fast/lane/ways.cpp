@@ -101,8 +101,8 @@ SwitchWays::SwitchWays(Context& context, Time now) : context_(&context) {
   choose_ways(cores_.front().switches, ways_, now);
 }
 
-Time SwitchWays::review(Time now) {
-  const Time overdue = role_of(context_->self) == Role::kAggregator ? kNever : choose_cores(now);
+Time SwitchWays::review(Duration recovery, Time now) {
+  const Time overdue = role_of(context_->self) == Role::kAggregator ? kNever : choose_cores(recovery, now);
   if (recent_) {
     review_ways(now);
   }
@@ -113,7 +113,7 @@ Ways SwitchWays::ways(const CommonTime& common, Topic mark, Time now) const {
   return {ways_.switches, ways_.count, common, recent_.get(), now, mark};
 }
 
-Time SwitchWays::choose_cores(Time now) {
+Time SwitchWays::choose_cores(Duration recovery, Time now) {
   for (std::size_t nth = 0; nth + 1 < cores_.size(); ++nth) {
     Contact& contact = cores_[nth];
     Time overdue = kLongAgo;
@@ -125,7 +125,7 @@ Time SwitchWays::choose_cores(Time now) {
       return kNever;
     }
     contact.failed = overdue == kLongAgo ? now : contact.failed;
-    if (now - contact.failed > timers::kRecovered) {
+    if (now - contact.failed > recovery) {
       cores_used_ = nth + 1;
       return overdue;
     }

@@ -54,7 +54,8 @@ class SwitchWays {
   SwitchWays(Context& context, Time now);
 
   /// Call at each poll. Returns when to call it again, which is `now` if the switches in use must be greeted at once.
-  Time review(Time now);
+  /// A core that has failed has a stand-in until it has worked for the time of `recovery`.
+  Time review(Duration recovery, Time now);
 
   [[nodiscard]] std::span<FastSource> switches() { return switches_; }
   [[nodiscard]] std::span<const FastSource> switches() const { return switches_; }
@@ -76,7 +77,7 @@ class SwitchWays {
 
  private:
   /// Sets `cores_used_`. Returns when the answers of the last will be overdue, if there is another to turn to.
-  Time choose_cores(Time now);
+  Time choose_cores(Duration recovery, Time now);
   /// Sets `ways_`, and makes up for what ways that had died did not carry.
   void review_ways(Time now);
 

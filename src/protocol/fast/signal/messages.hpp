@@ -31,6 +31,8 @@ enum Feeds : std::uint16_t {
   kHearsAll = 128,
   /// The rises that have lately passed this switch. The node's own switches were dead.
   kPastRises = 256,
+  /// An end to all feeds, without the wait for them to lapse.
+  kLeave = 512,
 };
 
 /// As Listeners::missing().
