@@ -72,7 +72,7 @@ class TcLink final : public KernelHook {
     constexpr std::uint32_t kIngress = 46;
     constexpr std::uint32_t kFirst = 1U << 3U;
     bpf_link_create_opts options{};
-    options.sz = sizeof options;
+    clear_options(options);
     options.flags = kFirst;
     return Descriptor(
         bpf_link_create(program, static_cast<int>(index), static_cast<bpf_attach_type>(kIngress), &options));
@@ -92,7 +92,7 @@ class TcLink final : public KernelHook {
 class TcFilter final : public KernelHook {
  public:
   TcFilter(std::uint32_t index, int program) {
-    hook_.sz = sizeof hook_;
+    clear_options(hook_);
     hook_.ifindex = static_cast<int>(index);
     hook_.attach_point = BPF_TC_INGRESS;
     if (const int made = bpf_tc_hook_create(&hook_); made != -EEXIST) {
@@ -105,7 +105,8 @@ class TcFilter final : public KernelHook {
         remove();
       }
     }
-    bpf_tc_opts filter = own_filter();
+    bpf_tc_opts filter{};
+    name_own(filter);
     filter.prog_fd = program;
     checked_bpf(handle_ == 0 ? -EBUSY : bpf_tc_attach(&hook_, &filter), "the kernel refuses it a tc filter of priority 1");
   }
@@ -116,7 +117,8 @@ class TcFilter final : public KernelHook {
   ~TcFilter() override { remove(); }
 
   [[nodiscard]] bool is_attached() const override {
-    bpf_tc_opts filter = own_filter();
+    bpf_tc_opts filter{};
+    name_own(filter);
     const int found = bpf_tc_query(&hook_, &filter);
     return found != -ENOENT && found != -EINVAL;
   }
@@ -126,15 +128,14 @@ class TcFilter final : public KernelHook {
   /// So many replicas can capture one interface.
   static constexpr std::uint32_t kHandles = 8;
 
-  [[nodiscard]] bpf_tc_opts own_filter() const {
-    bpf_tc_opts filter{};
-    filter.sz = sizeof filter;
+  void name_own(bpf_tc_opts& filter) const {
+    clear_options(filter);
     filter.handle = handle_;
     filter.priority = 1;
-    return filter;
   }
   void remove() const {
-    const bpf_tc_opts filter = own_filter();
+    bpf_tc_opts filter{};
+    name_own(filter);
     bpf_tc_detach(&hook_, &filter);
   }
 
@@ -253,7 +254,7 @@ std::unique_ptr<KernelHook> KernelHook::attach(Hook hook, std::uint32_t index, c
 bool has_xdp_program(std::uint32_t index) {
   silence_libraries();
   bpf_xdp_query_opts found{};
-  found.sz = sizeof found;
+  clear_options(found);
   return bpf_xdp_query(static_cast<int>(index), 0, &found) == 0 && found.attach_mode != XDP_ATTACHED_NONE;
 }
 

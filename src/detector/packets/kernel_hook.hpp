@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <map>
 #include <memory>
 #include <string>
@@ -35,6 +36,12 @@ class KernelHook {
   /// False once somebody has removed it.
   [[nodiscard]] virtual bool is_attached() const = 0;
 };
+
+/// libbpf refuses options whose padding is not zero.
+void clear_options(auto& options) {
+  std::memset(&options, 0, sizeof options);
+  options.sz = sizeof options;
+}
 
 /// Passes on a result of libbpf's that is not negative, and otherwise throws Error with `what` and the cause.
 int checked_bpf(int result, const std::string& what);

@@ -65,7 +65,7 @@ template <typename Element>
 RecordBuffers::Shared<Element>::Shared(const char* name, std::size_t size) {
   static_assert(sizeof(Element) % 8 == 0, "the kernel pads each to that");
   bpf_map_create_opts options{};
-  options.sz = sizeof options;
+  clear_options(options);
   options.map_flags = BPF_F_MMAPABLE;
   map = Descriptor(checked_bpf(
       bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof(__u32), sizeof(Element), static_cast<__u32>(size), &options),

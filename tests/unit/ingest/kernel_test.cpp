@@ -132,19 +132,19 @@ class FrameMaker {
   std::mt19937 random_;
 };
 
-/// The rule that must police the frame, where each passes all or nothing.
-const DropRule* rule_for(const DropTable& table, const Buffer& frame) {
+/// The ids of the rules that police the frame, where each passes all or nothing. The one that decides is first.
+std::vector<std::uint32_t> rules_for(const DropTable& table, const Buffer& frame) {
   const Packet packet = parse_packet(Link::kEthernet, frame, frame.size());
   const auto holds = [&](const Prefix& prefix) { return prefix.contains(packet.destination); };
-  const DropRule* found = nullptr;
+  std::vector<std::uint32_t> ids;
   for (const DropRule& rule : table.rules) {
     if (packet.kind == Packet::Kind::kIp && rule.pass == 0 && holds(rule.to) && std::ranges::none_of(rule.except, holds) &&
-        std::ranges::none_of(table.spared, holds) && rule.match.fit(MatchedFields::of(packet)) == KindFit::kSure &&
-        (found == nullptr || (found->is_dry && !rule.is_dry))) {
-      found = &rule;
+        std::ranges::none_of(table.spared, holds) && rule.match.fit(MatchedFields::of(packet)) == KindFit::kSure) {
+      ids.push_back(rule.id);
     }
   }
-  return found;
+  std::ranges::stable_partition(ids, [&](std::uint32_t id) { return !table.rules[id].is_dry; });
+  return ids;
 }
 
 class KernelProgram : public OnVeth, public testing::WithParamInterface<Hook> {
@@ -232,11 +232,12 @@ TEST_P(KernelProgram, PolicesByTheRuleThatTheReplicasParserFinds) {
     for (int nth = 0; nth < 100; ++nth) {
       const bool is_damaged = nth % 2 == 1;
       const Buffer frame = is_damaged ? maker.damaged_frame() : maker.frame();
-      const DropRule* const due = rule_for(table, frame);
+      const std::vector<std::uint32_t> due = rules_for(table, frame);
       const std::optional<std::uint32_t> rule = verdict_on(frame, table);
       policed += rule ? 1 : 0;
-      // In doubt it passes.
-      ASSERT_TRUE(rule == (due == nullptr ? std::nullopt : std::optional(due->id)) || (is_damaged && !rule))
+      // A rule that it is in doubt about is passed over.
+      ASSERT_TRUE(is_damaged ? !rule || std::ranges::count(due, *rule) == 1
+                             : rule == (due.empty() ? std::nullopt : std::optional(due.front())))
           << round << " " << nth << testing::PrintToString(frame);
     }
   }

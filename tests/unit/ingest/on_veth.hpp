@@ -21,6 +21,8 @@ class OnVeth : public testing::Test {
       GTEST_SKIP() << "needs iproute2 and the privilege to make a network namespace";
     }
     moved = true;
+    sender = Descriptor(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+    ASSERT_GE(sender.fd(), 0);
     ASSERT_TRUE(ip({"add", "near", "numrxqueues", "4", "type", "veth", "peer", "name", "far"}));
     for (const char* name : {"near", "far"}) {
       // With no address, the kernel sends nothing of its own.
@@ -40,21 +42,18 @@ class OnVeth : public testing::Test {
     return process::Child(arguments).wait(std::chrono::seconds(30)) == 0;
   }
 
-  static void send(const char* name, const Buffer& frame, std::uint64_t count) {
-    const Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
-    if (socket.fd() < 0) {
-      FAIL() << "cannot open a packet socket";
-    }
+  void send(const char* name, const Buffer& frame, std::uint64_t count) const {
     const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex(name))};
     for (std::uint64_t i = 0; i < count; ++i) {
       const auto* const address = reinterpret_cast<const sockaddr*>(&to);
       // The sender hears of it when the other end of a veth drops the frame.
-      ASSERT_TRUE(::sendto(socket.fd(), frame.data(), frame.size(), 0, address, sizeof to) > 0 || errno == ENOBUFS);
+      ASSERT_TRUE(::sendto(sender.fd(), frame.data(), frame.size(), 0, address, sizeof to) > 0 || errno == ENOBUFS);
     }
   }
 
   std::string ip_program = find_program("ip");
   Descriptor home{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+  Descriptor sender;
   bool moved = false;
   Meter meter{table_of("192.0.2.0/24\n2001:db8::/32")};
 };
