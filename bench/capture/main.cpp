@@ -50,7 +50,7 @@ class Sender {
   using Frame = std::array<std::uint8_t, 60>;
 
   static Frame frame_to(std::uint32_t destination) {
-    Frame frame{2, 0, 0, 0,  1,  2, 2, 0,   0,  0,   1, 1, 8, 0, 0x45, 0, 0,   46, 0, 0,
+    Frame frame{2, 0, 0,  0,  1, 2, 2,   0,  0,   0, 1, 1, 8, 0, 0x45, 0,   0, 46, 0, 0,
                 0, 0, 64, 17, 0, 0, 198, 19, 255, 1, 0, 0, 0, 0, 0,    123, 0, 9,  0, 26};
     const std::uint32_t bits = htobe32(destination);
     std::memcpy(&frame[30], &bits, sizeof bits);
@@ -105,7 +105,8 @@ void time_reader(const std::string& port, const std::string& peer, CaptureWay wa
       senders.emplace_back([&, own = std::mt19937(random())]() mutable {
         Sender sender(port);
         for (std::size_t batch = 0; batch < kBatchesOfSender; ++batch) {
-          sent += sender.send_batch([&] { return prefixes[own() % kPrefixes].address().ipv4_bits() + 1 + (own() % 254); });
+          sent +=
+              sender.send_batch([&] { return prefixes[own() % kPrefixes].address().ipv4_bits() + 1 + (own() % 254); });
         }
       });
     }

@@ -184,7 +184,8 @@ class InterfaceSource final : public Source {
 
   /// Returns the size of its packet, or zero if the kernel has said that it is merged.
   std::uint32_t count(const Tap::Arrival& frame, const Dating& dating, Time now, Tally& tally) {
-    Packet packet = frame.link ? parse_packet(*frame.link, frame.frame, frame.wire_bytes) : Packet{.kind = Packet::Kind::kNotIp};
+    Packet packet =
+        frame.link ? parse_packet(*frame.link, frame.frame, frame.wire_bytes) : Packet{.kind = Packet::Kind::kNotIp};
     const std::uint32_t outer_bytes = packet.ip_bytes;
     const std::uint8_t* const outer = packet.captured.data();
     if (unwrapper().mirror().tunnel != Tunnel::kNone) {
@@ -249,7 +250,8 @@ class InterfaceSource final : public Source {
 
   void add_notes(std::vector<Trouble>& troubles) const {
     if (!capture_.why_not_as_asked().empty()) {
-      troubles.push_back({"", fmt::format("The interface {} is captured {}.", interface_, capture_.why_not_as_asked())});
+      troubles.push_back(
+          {"", fmt::format("The interface {} is captured {}.", interface_, capture_.why_not_as_asked())});
     } else if (is_behind_xdp_) {
       troubles.push_back({"", fmt::format("What the XDP program of {} drops or redirects is not counted. Load it with "
                                           "libxdp, and restart the replica with the capability CAP_SYS_ADMIN.",
@@ -257,9 +259,11 @@ class InterfaceSource final : public Source {
     }
     if (const std::size_t rules = rules_left_out_; rules != 0 && can_drop()) {
       troubles.push_back({"", fmt::format("The interface {} has no room for {} of its rules for dropping, so their "
-                                          "traffic passes.", interface_, rules)});
+                                          "traffic passes.",
+                                          interface_, rules)});
     } else if (rules != 0) {
-      troubles.push_back({"", fmt::format("The interface {} drops nothing, because {}.", interface_, capture_.why_no_drops())});
+      troubles.push_back(
+          {"", fmt::format("The interface {} drops nothing, because {}.", interface_, capture_.why_no_drops())});
     }
   }
 
@@ -302,9 +306,8 @@ class InterfaceSource final : public Source {
                                                      interface_)});
     } else if (lost()) {
       troubles.push_back(
-          {"input_down",
-           fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.", interface_,
-                       why_lost())});
+          {"input_down", fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.",
+                                     interface_, why_lost())});
     } else if (outage) {
       troubles.push_back(*outage);
     } else if (dead_port_) {

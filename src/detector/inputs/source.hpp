@@ -150,8 +150,9 @@ struct ReplayOptions {
 std::unique_ptr<Source> open_replay(const ReplayOptions& options);
 
 /// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW. With CAP_NET_ADMIN it also stops the
-/// interface from merging packets, and with CAP_BPF and CAP_PERFMON too it needs no rings. `was_lost` says that it takes the place of a source that had stopped. It is
-/// lost at once if it gains a port of which `is_read` holds, before it has counted any frame from there.
+/// interface from merging packets, and with CAP_BPF and CAP_PERFMON too it needs no rings. `was_lost` says that it
+/// takes the place of a source that had stopped. It is lost at once if it gains a port of which `is_read` holds, before
+/// it has counted any frame from there.
 std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside = {}, bool was_lost = false,
                                        std::function<bool(const std::string&)> is_read = {},
                                        CaptureWay way = CaptureWay::kAuto);

@@ -187,7 +187,8 @@ void Tally::flush(Batch& batch) {
       targets_->count(batch.addresses[i], keys[i], batch.noted[i], batch.counts[i], {dating_->from, dating_->to});
     }
     // The adder refuses kNoKey.
-    const bool is_matched = (is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_)->add(keys[i], batch.counts[i]);
+    const bool is_matched =
+        (is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_)->add(keys[i], batch.counts[i]);
     if (is_estimate_) [[unlikely]] {
       continue;
     }

@@ -8,7 +8,7 @@ namespace tallycast::ingest::kernel {
 /// A helper's address is its number.
 template <bpf_func_id kHelper, typename Result, typename... Arguments>
 [[gnu::always_inline]] inline Result call(Arguments... arguments) {
-  return __builtin_bit_cast(Result (*)(Arguments...), static_cast<__u64>(kHelper))(arguments...);
+  return __builtin_bit_cast(Result(*)(Arguments...), static_cast<__u64>(kHelper))(arguments...);
 }
 
 template <typename Value>

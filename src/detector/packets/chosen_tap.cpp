@@ -12,7 +12,8 @@ ChosenTap::ChosenTap(const TappedPort& port, Tunnel tunnel, CaptureWay way) : in
     is_in_xdp_ = cause.empty();
     if (!is_in_xdp_) {
       why_not_as_asked_ = (has_xdp_program(index_) ? "without what its XDP program drops or redirects, because "
-                                                   : "without XDP, because ") + cause;
+                                                   : "without XDP, because ") +
+                          cause;
     }
   }
   if (way == CaptureWay::kRing) {

@@ -38,7 +38,8 @@ class DropWriter {
 
   /// False if they do not fit.
   bool write(std::span<const DropRule> rules, std::span<const Prefix> spared) {
-    std::vector<RuleEdge> edges{{Address::ipv4(0), RuleEdge::Of::kSpared}, {Address::ipv6(0, 0), RuleEdge::Of::kSpared}};
+    std::vector<RuleEdge> edges{{Address::ipv4(0), RuleEdge::Of::kSpared},
+                                {Address::ipv6(0, 0), RuleEdge::Of::kSpared}};
     for (std::size_t nth = 0; nth < rules.size(); ++nth) {
       if (!write_rule(rules[nth], to_->rules[nth])) {
         return false;

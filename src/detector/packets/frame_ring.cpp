@@ -150,7 +150,7 @@ bool FrameRings::set_filter(const Descriptor& socket) const {
   Program program{step(BPF_LD | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE))};
   add_if(program, PACKET_OUTGOING, {step(BPF_RET, 0)});
   program.insert(program.end(), {step(BPF_LD | BPF_LEN, 0), step(BPF_JMP | BPF_JGT, snap_bytes_, 1, 0), snap,
-                  step(BPF_LD | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL))});
+                                 step(BPF_LD | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL))});
   add_if(program, ETH_P_IPV6, copy_if_long(is_ethernet_ ? ETH_HLEN : 0, 6));
   for (const auto& [offset, version] : wrapped_) {
     program.insert(program.end(), {byte_at(offset), step(BPF_ALU | BPF_RSH, 4)});
@@ -206,11 +206,12 @@ void FrameRings::read_slot(const Ring& ring, Arrival& arrival) {
   const Bytes frame = (header.tp_status & TP_STATUS_COPY) != 0 ? take_copy(ring).value_or(*held_) : *held_;
   const std::uint32_t skipped =
       is_ethernet_ ? 0 : std::min<std::uint32_t>(header.tp_net - header.tp_mac, header.tp_snaplen);
-  arrival = {.timestamp = std::chrono::seconds(header.tp_sec) + Duration(header.tp_nsec),
-             .frame = frame.subspan(skipped),
-             .wire_bytes = header.tp_len - skipped,
-             .link = is_ethernet_ ? Link::kEthernet : bare_link(ntohs(load<sockaddr_ll>(bytes, sizeof header).sll_protocol)),
-             .merger = load<Offload>(bytes, header.tp_mac - sizeof(Offload)).merger()};
+  arrival = {
+      .timestamp = std::chrono::seconds(header.tp_sec) + Duration(header.tp_nsec),
+      .frame = frame.subspan(skipped),
+      .wire_bytes = header.tp_len - skipped,
+      .link = is_ethernet_ ? Link::kEthernet : bare_link(ntohs(load<sockaddr_ll>(bytes, sizeof header).sll_protocol)),
+      .merger = load<Offload>(bytes, header.tp_mac - sizeof(Offload)).merger()};
 }
 
 // The kernel queues the copies in the order of their slots.

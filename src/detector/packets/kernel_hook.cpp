@@ -108,7 +108,8 @@ class TcFilter final : public KernelHook {
     bpf_tc_opts filter{};
     name_own(filter);
     filter.prog_fd = program;
-    checked_bpf(handle_ == 0 ? -EBUSY : bpf_tc_attach(&hook_, &filter), "the kernel refuses it a tc filter of priority 1");
+    checked_bpf(handle_ == 0 ? -EBUSY : bpf_tc_attach(&hook_, &filter),
+                "the kernel refuses it a tc filter of priority 1");
   }
   TcFilter(const TcFilter&) = delete;
   TcFilter& operator=(const TcFilter&) = delete;

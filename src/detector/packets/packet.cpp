@@ -331,7 +331,8 @@ bool unmerge(Packet& packet, Merger merger, bool is_inner) {
     packet.ip_bytes = packet.stated_bytes = first;
   }
   // An inner packet that is no longer than a segment was not what offload joined.
-  return merger.protocol || ((!is_inner || packet.rest_of_flow.packets != 0) && packet.counts(1).packets >= merger.segments);
+  return merger.protocol ||
+         ((!is_inner || packet.rest_of_flow.packets != 0) && packet.counts(1).packets >= merger.segments);
 }
 
 Tunnel tunnel_of(Bytes ip) { return wrapping_of(transport_of(ip).value_or(Transport{})).tunnel; }

@@ -95,7 +95,8 @@ RecordBuffers::RecordBuffers(std::uint32_t index, Tunnel tunnel, Hook hook)
       blocks_("blocks", cursors_.size() + kernel::kPoolBlocks),
       tables_("tables", 2),
       bell_(checked_bpf(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "bell", 0, 0, ::getpagesize(), nullptr), kNoMemory)),
-      bell_reader_(ring_buffer__new(bell_.fd(), [](void*, void*, std::size_t) { return 0; }, nullptr, nullptr)),
+      bell_reader_(ring_buffer__new(
+          bell_.fd(), [](void*, void*, std::size_t) { return 0; }, nullptr, nullptr)),
       own_lead_(lead_of_namespace()) {
   static_assert(snap_bytes_for(Tunnel::kGre) <= kernel::kMostSnapBytes && kMostPlaces + 2 <= kernel::kMostWatched);
   checked_bpf(bell_reader_ ? 0 : -errno, kNoMemory);

@@ -323,8 +323,7 @@ TEST_P(Interface, TurnsReceiveOffloadOffAtThePortsBelowIt) {
   ASSERT_EQ(::ioctl(socket.fd(), SIOCETHTOOL, &request), 0);
   source->tend();
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::StartsWith("input_offload: The interface near")));
-  EXPECT_THAT(troubles_of(*open("top")),
-              testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
+  EXPECT_THAT(troubles_of(*open("top")), testing::Not(testing::Contains(testing::StartsWith("input_offload"))));
 }
 
 TEST_P(Interface, APortsOwnChatterDoesNotPassForItsMirror) {

@@ -67,7 +67,8 @@ class FrameMaker {
       case 1:
         return ethernet(0x88A8, join({halves({10, 0x8100, 11, type}), packet}));
       case 2:
-        return ethernet(0x8864, join({halves({0x1100, 1, 0, static_cast<std::uint16_t>(is_ipv4 ? 0x21 : 0x57)}), packet}));
+        return ethernet(0x8864,
+                        join({halves({0x1100, 1, 0, static_cast<std::uint16_t>(is_ipv4 ? 0x21 : 0x57)}), packet}));
       case 3:
         // The kernel trusts only a checksum over a header with no options.
         return packet[0] > 0x45 && is_ipv4 ? ethernet(type, packet)
@@ -93,7 +94,9 @@ class FrameMaker {
   }
   std::uint8_t protocol() { return std::array<std::uint8_t, 3>{1, 6, 17}.at(below(3)); }
   Buffer transport() {
-    const auto some = [this](unsigned first, unsigned choices) { return static_cast<std::uint16_t>(first + below(choices)); };
+    const auto some = [this](unsigned first, unsigned choices) {
+      return static_cast<std::uint16_t>(first + below(choices));
+    };
     return join({halves({some(53, 3), some(53, 3), 0, 0, 0, 0, some(0x5000, 4)}), Buffer(6 + below(2) * 600)});
   }
 
@@ -138,8 +141,9 @@ std::vector<std::uint32_t> rules_for(const DropTable& table, const Buffer& frame
   const auto holds = [&](const Prefix& prefix) { return prefix.contains(packet.destination); };
   std::vector<std::uint32_t> ids;
   for (const DropRule& rule : table.rules) {
-    if (packet.kind == Packet::Kind::kIp && rule.pass == 0 && holds(rule.to) && std::ranges::none_of(rule.except, holds) &&
-        std::ranges::none_of(table.spared, holds) && rule.match.fit(MatchedFields::of(packet)) == KindFit::kSure) {
+    if (packet.kind == Packet::Kind::kIp && rule.pass == 0 && holds(rule.to) &&
+        std::ranges::none_of(rule.except, holds) && std::ranges::none_of(table.spared, holds) &&
+        rule.match.fit(MatchedFields::of(packet)) == KindFit::kSure) {
       ids.push_back(rule.id);
     }
   }
