@@ -113,9 +113,9 @@ Cells::Cells(Duration window, Room room, Instructions instructions)
       room_(room),
       index_bits_(std::bit_width(std::max(room.keys, room.later_keys) - 1)),
       instructions_(instructions),
-      index_(std::size_t{2} * std::bit_ceil(room.keys), room.reserved > 0 ? Touch::kNow : Touch::kLater),
+      index_(std::size_t{std::bit_ceil(room.keys)} << room.page_bits, room.reserved > 0 ? Touch::kNow : Touch::kLater),
       memory_(room.most, Touch::kInBulk) {
-  index_.grow(std::size_t{2} << index_bits_, Touch::kLater);
+  index_.grow(std::size_t{1} << (index_bits_ + room.page_bits), Touch::kLater);
   free_.reserve(room.most / kChunk);
   for (; used_ < std::min(room.reserved, room.most); used_ += kChunk) {
     free_.push_back(std::fill_n(&memory_[used_], kChunk, Cell{}) - kChunk);
@@ -149,6 +149,7 @@ template <typename Floats, std::size_t kPages>
       {{begin, stride_, bins_, batch.interval_bins},
        {begin + (Cell::kWindows * stride_), stride_, bins_, batch.interval_bins}}};
   std::uint32_t* const index = &index_[0];
+  const std::array turns{turn_of(first_page), turn_of(first_page + 1)};
   const std::size_t size = batch.size;
   const std::size_t scale_mask = batch.scales.size() == 1 ? 0 : SIZE_MAX;
   Batch::Column<std::array<Cell*, kPages>> cells;  // NOLINT(*-member-init): only what is written is read.
@@ -159,7 +160,7 @@ template <typename Floats, std::size_t kPages>
 #pragma GCC unroll 2
     for (std::size_t nth = 0; nth < kPages; ++nth) {
       const std::int64_t page = first_page + static_cast<std::int64_t>(nth);
-      cells[record][nth] = place(index[batch.slots[record] + (page & 1)], froms[nth], tag_of(batch.keys[record], page));
+      cells[record][nth] = place(index[batch.slots[record] + turns[nth]], froms[nth], tag_of(batch.keys[record], page));
     }
   }
   for (std::size_t record = 0; record < size; ++record) {
@@ -197,6 +198,7 @@ template <typename Floats>
   batch.sampled = sampled;
   const unsigned index_bits = index_bits_;
   const unsigned skipped_bits = room_.skipped_bits;
+  const unsigned page_bits = room_.page_bits;
   for (std::size_t run = 0; run < batch.size; run += kRun) {
     std::array<std::uint64_t, kRun> words{};
     std::array<std::array<float, kRun>, 2> counts;  // NOLINT(*-member-init): the loop fills it.
@@ -207,7 +209,7 @@ template <typename Floats>
       constexpr float kPart = 1.0F / DatedCounts::kParts;
       const DatedCounts record(words[within]);
       batch.keys[run + within] = raw(record.key());
-      batch.slots[run + within] = slot_of(raw(record.key()) >> skipped_bits, index_bits);
+      batch.slots[run + within] = slot_of(raw(record.key()) >> skipped_bits, index_bits, page_bits);
       counts[0][within] = record.bytes();
       counts[1][within] = record.packets();
       batch.firsts[run + within] = static_cast<float>(static_cast<int>(record.first())) * kPart;

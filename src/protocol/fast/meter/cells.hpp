@@ -76,6 +76,8 @@ class Cells {
     unsigned skipped_bits = 0;
     /// If this is more than `keys`, the index has slots for these too, in memory that it leaves untouched.
     std::uint32_t later_keys = 0;
+    /// Records come for up to 2^`page_bits` pages at a time.
+    unsigned page_bits = 1;
   };
 
   /// The time between the beginnings of two windows. A flood that is 10 ms longer than one fills nine tenths of some.
@@ -155,10 +157,13 @@ class Cells {
   }
   /// Neighbouring pages have a slot each, so that the cell that is wanted is nearly always the first of its chain.
   [[nodiscard]] std::uint32_t& slot(std::uint32_t key, std::int64_t page) const {
-    return index_[slot_of(key >> room_.skipped_bits, index_bits_) + static_cast<std::size_t>(page & 1)];
+    return index_[slot_of(key >> room_.skipped_bits, index_bits_, room_.page_bits) + turn_of(page)];
   }
-  static std::uint32_t slot_of(std::uint32_t key, unsigned bits) {
-    return (2 * (key + ((key >> bits) * 0x9E37'79B1U))) & ((2U << bits) - 1);
+  static std::uint32_t slot_of(std::uint32_t key, unsigned bits, unsigned page_bits) {
+    return ((key + ((key >> bits) * 0x9E37'79B1U)) & ((1U << bits) - 1)) << page_bits;
+  }
+  [[nodiscard]] std::uint32_t turn_of(std::int64_t page) const {
+    return static_cast<std::uint32_t>(page) & ((1U << room_.page_bits) - 1);
   }
   [[nodiscard]] Time end_of_page(std::int64_t page) const { return end_of(((page + 1) * Cell::kWindows) - 1); }
 

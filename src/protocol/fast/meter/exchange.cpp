@@ -34,6 +34,14 @@ std::size_t room_for_runs(const Tuning& tuning) {
   return max_body(tuning) - fixed;
 }
 
+/// Two labels that share it cost only some more runs.
+std::uint32_t gist_of(const SumsLabel& label) {
+  const auto& [region, first_bin, interval_bins, sampling, largest_sample, clock_class] = label.heading;
+  const std::uint32_t rest = region ^ (interval_bins * 0x1'0001U) ^ (sampling * 0x9E37'79B1U) ^ (largest_sample * 31U) ^
+                             (label.error_us * 0x85EB'CA6BU) ^ (raw(clock_class) * 2U) ^ (label.is_whole ? 1U : 0U);
+  return (static_cast<std::uint32_t>(first_bin) << 20U) | ((rest * 0x9E37'79B1U) >> 12U);
+}
+
 bool is_sane(const Heading& heading) {
   return heading.sampling >= 1 && raw(heading.clock_class) < kClockClasses &&
          (heading.interval_bins > 0 || heading.first_bin % kBinsInSlice == 0);
@@ -163,15 +171,21 @@ std::optional<Exchange::Turn> Exchange::turn(Time now) const {
   return Turn{static_cast<std::size_t>(turns * kSumsInTurn), now >= next_sweep()};
 }
 
-void Exchange::send(const Turn& turn, std::vector<Tally::Outgoing>& sums, Time now) {
+void Exchange::send(const Turn& turn, std::span<const Tally::Outgoing> sums, Time now) {
   swept_ = turn.sweeps ? now : swept_;
   sent_ = sums.empty() ? sent_ : now;
-  std::ranges::sort(sums, {}, [](const Tally::Outgoing& one) { return std::tie(one.label, one.sum.key); });
+  // Like labels must come together, and comparing whole ones would take longer than all the rest.
+  order_.resize(sums.size());
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    order_[index] = (std::uint64_t{gist_of(sums[index].label)} << 32U) | index;
+  }
+  std::ranges::sort(order_);
   const std::size_t room = room_for_runs(cluster_->tuning);
   // The runs point into it.
   written_.reserve(room);
   Writer out(written_);
-  for (const auto& [label, sum] : sums) {
+  for (const std::uint64_t place : order_) {
+    const auto& [label, sum] = sums[place & UINT32_MAX];
     if (written_.size() + ((out_.runs.size() + 1) * SumsRun::kFixedBytes) + Naming::kLongestLabel +
             RegionalSum::kBytes >
         room) {
@@ -207,7 +221,7 @@ void Exchange::send(std::span<const Reception::Review> own, Tally::Strain strain
     }
     const auto lossy = review.lossy | std::views::take(kMostLossyNamed);
     const bool is_full = strain_.is_full || hidden >= kNoFloor;
-    const double cut = strain_.cut + (map_->share_of(region) * (Tally::kCutPart + (is_full ? 0 : hidden)));
+    const double cut = strain_.cut + (is_full ? 0 : map_->share_of(region) * hidden);
     send({(*map_)[region].digest, review.by_clock, Single::of(review.mean_loss), {lossy.begin(), lossy.end()}},
          {.coverage = RateCoverage{.floor = is_full ? kNoFloor : kRateFloor,
                                    .current_to = review.current_to,

@@ -61,7 +61,7 @@ class Exchange {
 
   [[nodiscard]] std::optional<Turn> turn(Time now) const;
   /// What the tallies have picked for that turn.
-  void send(const Turn& turn, std::vector<Tally::Outgoing>& sums, Time now);
+  void send(const Turn& turn, std::span<const Tally::Outgoing> sums, Time now);
   /// When sums that are due may leave, and when the others may.
   [[nodiscard]] Time next_turn() const;
   [[nodiscard]] Time next_sweep() const { return std::max(swept_ + Tally::kSweep, next_turn()); }
@@ -92,6 +92,7 @@ class Exchange {
   SumsFrame in_;
   SumsFrame out_;
   std::vector<RegionalSum> sums_;
+  std::vector<std::uint64_t> order_;
   Buffer written_;
   Buffer body_;
 };

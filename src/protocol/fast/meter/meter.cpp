@@ -14,6 +14,7 @@
 #include "protocol/fast/meter/sector.hpp"
 #include "protocol/fast/meter/survey.hpp"
 #include "protocol/fast/meter/target_meter.hpp"
+#include "protocol/fast/meter/trickles.hpp"
 #include "protocol/fast/signal/signal_sink.hpp"
 #include "tallycast/rates.hpp"
 
@@ -69,7 +70,9 @@ class RateMeter::State final : public SignalSink {
     }
     const auto wanted = static_cast<std::uint32_t>(std::min(cluster.replicas.size() * kCellsOfIngress, kMostReserved));
     Cells::Room room;
-    room.later_keys = std::max(wanted, room.cheap);
+    // On a map, far sums come for pages that are long past, and few keys get cells.
+    room.page_bits = send_sums_ ? 3 : 1;
+    room.later_keys = std::max(wanted >> (room.page_bits - 1), room.cheap);
     room.keys = std::min(keys, room.later_keys);
     // With no aggregators every replica has a meter, and those take their memory as they need it.
     room.reserved = options_.reserved_tracks > 0 && !cluster.aggregators.empty() ? std::min(wanted / 32, keys) * 32 : 0;
@@ -79,6 +82,7 @@ class RateMeter::State final : public SignalSink {
     standings_.emplace(map);
     if (send_sums_) {
       exchange_.emplace(cluster, map, *standings_, *naming_, options_.variable, send_sums_);
+      trickles_.emplace();
     }
     for (std::uint32_t nth = 0; nth < division.sectors(); ++nth) {
       Sector& sector = *sectors_.emplace_back(std::make_unique<Sector>(division, nth, keys, options_, room));
@@ -129,6 +133,7 @@ class RateMeter::State final : public SignalSink {
       if (!table_->sums().empty()) {
         piece.slice.records = with_sums(piece.slice, has_sums);
       }
+      piece.slice.records = trickles_ ? trickles_->pass(piece) : piece.slice.records;
       intake_.add(piece, arrival.publisher);
     }
     if (survey != nullptr && !pieces.empty()) {
@@ -196,6 +201,9 @@ class RateMeter::State final : public SignalSink {
     if (offset_ - arrival.common.offset > kNewClock || is_new_era) [[unlikely]] {
       work(0, arrival.now, std::mem_fn(&Sector::forget_traffic));
       reception_->forget_times();
+      if (trickles_) {
+        trickles_->forget();
+      }
     }
     offset_ = arrival.common.offset;
     if (exchange_) {
@@ -267,6 +275,7 @@ class RateMeter::State final : public SignalSink {
     key_naming_.set_table(*table_, sum_keys_);
     if (exchange_) {
       exchange_->set_table(*table_);
+      trickles_->set_table(*table_, sum_keys_);
     }
     for (const std::unique_ptr<Sector>& sector : sectors_) {
       sector->set_table(*table_, offered->get(), sum_keys_);
@@ -330,10 +339,14 @@ class RateMeter::State final : public SignalSink {
   Sector::Round begin_round(Time now) {
     in_round_ = true;
     next_round_ = now + timers::kRound;
-    const std::vector<Reception::Review> own = reception_->review(now, standings_->clock_errors());
+    std::vector<Reception::Review> own = reception_->review(now, standings_->clock_errors());
     Tally::Strain strain;
     if (exchange_) {
       std::ranges::for_each(sectors_, [&](const auto& sector) { strain.include(sector->tally().take_strain()); });
+      for (RegionId region = 0; Reception::Review& review : own) {
+        review.shortfall += review.heard() > 0 ? Trickles::kCutPart * reception_->map().share_of(region) : 0;
+        ++region;
+      }
       exchange_->send(own, strain, now);
     }
     Reception::Review review = standings_->of_world(own, now);
@@ -354,6 +367,9 @@ class RateMeter::State final : public SignalSink {
     }
     if (!busiest_.empty()) {
       std::ranges::copy(sum_keys_.keys(), std::back_inserter(round.busiest));
+    }
+    if (trickles_) {
+      trickles_->show(round.busiest);
     }
     return round;
   }
@@ -387,12 +403,13 @@ class RateMeter::State final : public SignalSink {
   std::function<void(Bytes)> send_sums_;
   KeyNaming key_naming_;
   Naming* naming_ = &key_naming_;
-  /// These five are set when it joins a node. Only one that shares sums has an exchange, and a survey by region.
+  /// These six are set when it joins a node. Only one that shares sums has the last two, and a survey by region.
   std::optional<Reception> reception_;
   std::optional<Standings> standings_;
   std::vector<std::unique_ptr<Sector>> sectors_;
   std::vector<Survey> surveys_;
   std::optional<Exchange> exchange_;
+  std::optional<Trickles> trickles_;
   std::vector<Key> busiest_;
   /// The common time less this node's, as of the last signal.
   Duration offset_{};

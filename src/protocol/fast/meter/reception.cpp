@@ -162,12 +162,9 @@ std::optional<Piece> Reception::receive(const SumsLabel& label, const SignalArri
 
 void Reception::note_region(const Signal& signal, const SignalArrival& arrival) {
   const RegionId home = map_.home_of(arrival.publisher);
-  std::array<Time, kClockClasses>& seen = classes_seen_[home];
   for (Piece& piece : map_.size() > 1 ? std::span(pieces_) : std::span<Piece>{}) {
-    seen.at(raw(piece.heading.clock_class)) = arrival.now;
-    const auto classes = std::ranges::count_if(seen, [&](Time at) { return arrival.now - at <= timers::kTooOld; });
     piece.heading.region = signal.region;
-    piece.region_share = map_.share_of(home) / static_cast<float>(classes);
+    piece.region_share = map_.share_of(home);
   }
 }
 

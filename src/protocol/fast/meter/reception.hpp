@@ -32,8 +32,8 @@ struct Piece {
   bool is_general = false;
   /// Each record may be of many ingresses, so none is over the limit by itself.
   bool is_sum = false;
-  /// These three are for a Tally: the slice's dates as its signal has them, the error of its clock, and the part of a
-  /// limit that the heading's cut follows.
+  /// These three are for a Tally: the slice's dates as its signal has them, the error of its clock, and its region's
+  /// part of all replicas.
   Heading heading;
   std::uint32_t error_us = 0;
   float region_share = 0;
@@ -170,8 +170,6 @@ class Reception {
   const Cluster* cluster_;
   std::uint32_t variable_;
   RegionMap map_;
-  /// By region: when a signal last had each class of clock.
-  std::vector<std::array<Time, kClockClasses>> classes_seen_{map_.size(), {kLongAgo, kLongAgo, kLongAgo}};
   std::vector<Ingress> ingresses_;
   std::vector<Piece> pieces_;
   /// Of all ingresses, since the last review.

@@ -41,7 +41,8 @@ Sector::Sector(Division division, std::uint32_t nth, std::uint32_t keys, const R
             .cheap = room.cheap >> division.bits,
             .most = room.most >> division.bits,
             .skipped_bits = division.bits,
-            .later_keys = room.later_keys >> division.bits},
+            .later_keys = room.later_keys >> division.bits,
+            .page_bits = room.page_bits},
       gate_(keys, division.bits),
       judge_(options, division.bits) {}
 

@@ -129,9 +129,6 @@ Tally::Place Tally::open_for(const Piece& piece, std::uint64_t first_bin) {
   if (place.page != nullptr) {
     Sheet& sheet = place.page->sheets[place.sheet];
     sheet.error_us = std::max(sheet.error_us, heading.clock_class == ClockClass::kSure ? 0 : piece.error_us);
-    // A key may be under any number of other headings, and a cut in each would have no bound.
-    const bool is_plain = heading.interval_bins == 0 && heading.sampling <= 1;
-    sheet.heavy = is_plain ? kCutPart * piece.region_share * kBinSeconds : 0;
     sheet.urgent = kUrgentPart * piece.region_share * kBinSeconds;
   }
   return place;
@@ -154,7 +151,6 @@ std::uint32_t Tally::row_of(Place place, Key key, std::size_t most_rows) {
     }
     Row& row = page.rows.emplace_back();
     row.key = raw(key);
-    row.is_heavy = !shown_.empty() && shown_.contains(key) ? 1 : 0;
     row.sheet = place.sheet;
     slot = (name << kPositionBits) | page.rows.size();
     __builtin_prefetch(&row + std::min(kRowsAhead, page.rows.capacity() - page.rows.size()), 1);
@@ -186,12 +182,10 @@ bool Tally::add(Place place, std::uint32_t position, BinSums& bins, Scale weight
   }
   Row* const row = &place.page->rows[position];
   bool is_news = true;
-  float fullest = 0;
   for (std::size_t bin = 0; bin < kBinsInSlice; ++bin) {
     Amount& heard = row->heard[bin];
     const Amount ahead = beyond(row->told[bin], heard);
     heard.add(bins[bin], 1);
-    fullest = std::max(fullest, weight.share(heard));
     if (row->is_told != 0 && !is_empty(ahead) && !is_empty(bins[bin])) [[unlikely]] {
       bins[bin] = beyond(bins[bin], ahead);
       is_news = false;
@@ -203,9 +197,8 @@ bool Tally::add(Place place, std::uint32_t position, BinSums& bins, Scale weight
   // The golden ratio, whose multiples fill the range more evenly than chance would.
   draw_ += 0x9E37'79B9U;
   row->ingress = static_cast<float>(draw_) * 0x1p-32F * row->growth <= gain ? ingress : row->ingress;
-  if (row->is_heavy != 0 || fullest > sheet.heavy) {
+  if (gain > 0 || shown_.contains(Key{row->key})) {
     const Waiting waiting{place.page->number, position};
-    row->is_heavy = 1;
     if (row->sweeps == 0) {
       row->sweeps = 1;
       unswept_.push_back(waiting);
@@ -331,6 +324,16 @@ void Tally::rank(std::size_t most, absl::FunctionRef<bool(Key)> is_known, Time n
 }
 
 void Tally::pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_known, Time now) {
+  // Only what has just become urgent is new here. A known flood needs neither haste nor repeats.
+  std::erase_if(due_, [&](const Waiting& waiting) {
+    Row* const row = waiting.since == kNever ? find(waiting) : nullptr;
+    const bool can_wait = row != nullptr && is_known(Key{row->key});
+    if (can_wait) {
+      row->is_due = 0;
+      row->sweeps = 1;
+    }
+    return can_wait;
+  });
   if (sweeps) {
     sweep();
   }

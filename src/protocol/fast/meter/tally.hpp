@@ -21,9 +21,6 @@ namespace tallycast::rates {
 /// region then need no agreement.
 class Tally {
  public:
-  /// A sum crosses once a bin has this part of its region's share of the limit. It is what signals' cuts leave of the
-  /// margin of the weakest flood that is promised a flag.
-  static constexpr float kCutPart = 0.018F;
   /// Sums that grow slowly cross this seldom.
   static constexpr Duration kSweep = std::chrono::milliseconds(20);
   /// For lack of room a sum waits up to this long, and is then given up.
@@ -48,7 +45,7 @@ class Tally {
 
   /// Both must outlive their use.
   void set_table(const Table& table, const SumKeys& sum_keys);
-  /// These keys cross however light they are.
+  /// These keys cross even if they have no limit.
   void show(std::span<const Key> keys);
   /// Only together with the cells, which would otherwise get some counts again.
   void forget();
@@ -61,7 +58,7 @@ class Tally {
              std::vector<std::uint16_t>& ingresses);
 
   /// Replaces outgoing() with up to `most` of the sums that are due, the largest first. Those of a flood that
-  /// `is_known` go last.
+  /// `is_known` wait for a sweep, and go last.
   void pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_known, Time now);
   [[nodiscard]] std::span<const Outgoing> outgoing() const { return outgoing_; }
   [[nodiscard]] std::size_t due() const { return due_.size(); }
@@ -77,8 +74,7 @@ class Tally {
   struct Sheet {
     Heading heading;
     std::uint32_t error_us = 0;
-    /// A bin with the first of these weights makes a sum cross, and growth by the second makes it cross at once.
-    float heavy = 0;
+    /// Growth by this weight makes a sum cross at once.
     float urgent = 0;
     /// The cells have had records that no row holds, so a new row could not tell what they lack.
     bool is_closed = false;
@@ -94,7 +90,6 @@ class Tally {
     float wholeness = 0;
     std::uint32_t key : 27 = 0;
     std::uint32_t is_told : 1 = 0;
-    std::uint32_t is_heavy : 1 = 0;
     std::uint32_t is_due : 1 = 0;
     /// How many more sweeps look at it. It is in `unswept_` unless that is none.
     std::uint32_t sweeps : 2 = 0;
