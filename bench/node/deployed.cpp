@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "bench/node/inlet.hpp"
+#include "runtime/os/scheduling.hpp"
 
 namespace tallycast::bench {
 
@@ -83,6 +84,7 @@ void Deployed::start_monitor(Record& record) {
     return report;
   });
   scraper_ = std::jthread([this, admit](const std::stop_token& stop) {
+    set_time_slice(kSliceOfReports);
     for (; detection_ && !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
       if (const auto report = monitor_->last(); service::is_stalled(*report)) {
         admit(*report);

@@ -27,6 +27,7 @@
 #include "detector/revisions/calls.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/disk/founding.hpp"
+#include "runtime/os/scheduling.hpp"
 #include "runtime/threads/replica_driver.hpp"
 
 namespace tallycast::service {
@@ -111,7 +112,9 @@ class RunningNode {
     log(name, fmt::format("started on {}, with {} on {}", spec_->address, uses_tls(spec_->http) ? "HTTPS" : "HTTP",
                           spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
+    set_time_slice(kSliceOfReports);
     server_->serve(settings, name, revisions.follower().tokens(), routes(settings));
+    set_time_slice({});
   }
 
   /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.

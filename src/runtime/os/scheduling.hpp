@@ -50,9 +50,9 @@ inline bool prefer_this_thread(Urgency urgency) {
   return urgency > Urgency::kRealTime;
 }
 
-/// For a thread that works in bulk. With a long time slice it keeps its share of the cores, but a thread that wakes for
-/// a moment goes first. Linux ignores the request before 6.12.
-inline void let_short_work_pass() {
+/// For this thread and those that it starts. Each keeps its share of the cores, but those with short slices go first.
+/// Zero is the usual length. Linux ignores the request before 6.12.
+inline void set_time_slice(Duration slice) {
   struct {
     std::uint32_t size, policy;
     std::uint64_t flags;
@@ -61,9 +61,16 @@ inline void let_short_work_pass() {
   } attributes{};
   if (chosen_priority() != 0 && syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) == 0 &&
       attributes.policy == SCHED_OTHER) {
-    attributes.slice_ns = Duration(std::chrono::milliseconds(30)).count();
+    attributes.slice_ns = slice.count();
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
 }
+
+/// For a thread that works in bulk.
+inline void let_short_work_pass() { set_time_slice(std::chrono::milliseconds(30)); }
+
+/// For those that show a node's state. Where real time fills the cores, all ordinary threads share 50 ms in a second,
+/// and one with the usual slice can wait several seconds for its turn.
+inline constexpr Duration kSliceOfReports = std::chrono::microseconds(300);
 
 }  // namespace tallycast

@@ -28,6 +28,8 @@ TEST(Monitor, ANodeThatStandsStillIsBlindWithinTwoSecondsAndUntilItGoesOn) {
   for (const Time limit = Clock::now() + 60s; is_stalled(*monitor.latest());) {
     ASSERT_LT(Clock::now(), limit);
   }
+  // A scrape that comes only afterwards must still learn of it.
+  EXPECT_THAT(to_prometheus(*monitor.latest(), false), HasSubstr(R"(cause="stalled",state="blind"})"));
 }
 
 }  // namespace

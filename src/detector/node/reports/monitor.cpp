@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/os/scheduling.hpp"
+
 namespace tallycast::service {
 namespace {
 
@@ -63,7 +65,13 @@ bool Monitor::is_stuck() const {
 }
 
 bool Monitor::sample() {
-  auto report = std::make_shared<const NodeReport>(report_());
+  auto report = std::make_shared<NodeReport>(report_());
+  // Only this thread changes `taken_`. Nobody may have asked during a stall, and floods may have passed in it.
+  const Time now = Clock::now();
+  stalled_at_ = ready_ && now - taken_ >= kReportLasts ? now : stalled_at_;
+  if (stalled_at_ && now - *stalled_at_ <= detect::kLapseKept) {
+    report->lapses.push_back({kStalled, true, now - *stalled_at_});
+  }
   const NodeStatus& status = report->status;
   if (std::exchange(ready_, status.ready) != status.ready) {
     log(name_, ready_ ? "ready" : "not ready");
@@ -83,6 +91,9 @@ bool Monitor::sample() {
 }
 
 void Monitor::run(const std::stop_token& stop) {
+  // It works for a moment, at most ten times a second, and is needed most when the host is full.
+  prefer_this_thread(Urgency::kSwitch);
+  set_time_slice(kSliceOfReports);
   while (!stop.stop_requested()) {
     const Duration pace = sample() ? kIdlePace : kStartingPace;
     std::unique_lock lock(mutex_);

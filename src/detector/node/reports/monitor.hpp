@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
@@ -48,6 +49,7 @@ class Monitor {
   mutable std::condition_variable_any changed_;
   std::shared_ptr<const NodeReport> latest_;
   Time taken_;
+  std::optional<Time> stalled_at_;
   mutable bool is_wanted_ = false;
   std::jthread thread_;
 };

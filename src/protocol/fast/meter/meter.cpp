@@ -84,7 +84,7 @@ class RateMeter::State final : public SignalSink {
     standings_.emplace(map);
     if (send_sums_) {
       exchange_.emplace(cluster, map, *standings_, *naming_, options_.variable, send_sums_);
-      trickles_.emplace();
+      trickles_.emplace(room.reserved > 0 ? Touch::kNow : Touch::kLater);
     }
     for (std::uint32_t nth = 0; nth < division.sectors(); ++nth) {
       Sector& sector = *sectors_.emplace_back(std::make_unique<Sector>(division, nth, keys, options_, room));

@@ -50,8 +50,8 @@ void include(SignalHealth& all, const SignalHealth& some) {
 bool Standings::admit(const SumsFrame& frame, Duration age, const SignalArrival& arrival) {
   Source& source = sources_[arrival.publisher];
   const Time made = arrival.now - age;
-  const bool is_new_run = frame.began_us != source.began_us;
-  if (is_new_run ? made <= source.made : frame.number + kFramesKept <= source.number) {
+  const bool is_new_run = frame.began_us != source.began_us || frame.number + kFramesKept <= source.number;
+  if (is_new_run && made <= source.made) {
     return false;
   }
   if (!is_new_run && frame.number <= source.number) {

@@ -38,12 +38,12 @@ TALLYCAST_CLONES void spread_over_spans(const Slice& slice, const float* units, 
   }
 }
 
-/// Returns the overflows.
-std::uint64_t pour(std::uint64_t& spans, std::uint64_t load) {
-  const std::uint64_t sums = spans + load;
+/// With `passes` all ones, it adds only a quarter. So a key that is just too heavy still has some records left out,
+/// and a flood has none.
+std::uint64_t poured(std::uint64_t spans, std::uint64_t load, std::uint64_t passes) {
+  const std::uint64_t sums = spans + ((load & ~passes) | ((load >> 2U) & 0x3F3F'3F3F'3F3F'3F3FU & passes));
   const std::uint64_t over = sums & kOverflows;
-  spans = (sums | (over - (over >> 7U))) & ~kOverflows;
-  return over;
+  return (sums | (over - (over >> 7U))) & ~kOverflows;
 }
 
 }  // namespace
@@ -115,14 +115,22 @@ Bytes Trickles::pass(const Piece& piece) {
   std::uint8_t* end = passed_.data();
   const std::uint64_t* const loads = loads_.data();
   const Slice records = slice;
+  // The pages are one if the slice lies in one, and the second store then counts.
+  const unsigned early_shift = 8 * skipped;
+  const unsigned late_shift = is_in_two ? 8 * (kSpansInPage - skipped) : 56;
   for (std::size_t index = 0; index < records.size(); ++index) {
     const DatedCounts record = records[index];
     const std::uint32_t bucket = bucket_of(record.key());
-    std::uint64_t passes = pour(early[bucket], loads[index] << (8 * skipped));
-    passes |= is_in_two ? pour(late[bucket], loads[index] >> (8 * (kSpansInPage - skipped))) : 0;
-    passes |= static_cast<std::uint64_t>(loads[index] == 0) | static_cast<std::uint64_t>(shown_[bucket]);
+    const std::array spans{early[bucket], late[bucket]};
+    const std::array load{loads[index] << early_shift, loads[index] >> late_shift};
+    const std::uint64_t objections = (((spans[0] + load[0]) | (spans[1] + load[1])) & kOverflows) |
+                                     static_cast<std::uint64_t>(loads[index] == 0) |
+                                     static_cast<std::uint64_t>(shown_[bucket]);
+    const std::uint64_t passes = -static_cast<std::uint64_t>(objections != 0);
+    late[bucket] = poured(spans[1], load[1], passes);
+    early[bucket] = poured(spans[0], load[0], passes);
     store<DatedCounts::kBytes>(end, record.word());
-    end += passes != 0 ? DatedCounts::kBytes : 0;
+    end += passes & DatedCounts::kBytes;
   }
   return {passed_.data(), end};
 }

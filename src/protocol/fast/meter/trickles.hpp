@@ -22,6 +22,8 @@ class Trickles {
   /// the margin of the weakest flood that is promised a flag.
   static constexpr float kCutPart = 0.018F;
 
+  explicit Trickles(Touch touch) : pages_(kPagesKept * kBuckets, touch) {}
+
   /// Both must outlive their use.
   void set_table(const Table& table, const SumKeys& sum_keys);
   /// These keys pass however light they are.
@@ -33,7 +35,7 @@ class Trickles {
   Bytes pass(const Piece& piece);
 
  private:
-  static constexpr unsigned kBucketBits = 14;
+  static constexpr unsigned kBucketBits = 15;
   static constexpr std::size_t kBuckets = std::size_t{1} << kBucketBits;
   /// A page has eight spans of each bucket. These cover all the dates that a meter accepts.
   static constexpr std::size_t kPagesKept = 26;
@@ -51,7 +53,7 @@ class Trickles {
   std::bitset<kBuckets> shown_;
   /// By number, modulo their count.
   std::array<std::uint64_t, kPagesKept> numbers_{};
-  Pages<std::uint64_t> pages_{kPagesKept * kBuckets, Touch::kLater};
+  Pages<std::uint64_t> pages_;
   /// For each record in hand. A load has a byte for each span that it reaches, or is zero if it must pass.
   std::vector<float> units_;
   std::vector<std::uint64_t> loads_;
