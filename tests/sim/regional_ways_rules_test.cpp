@@ -305,6 +305,22 @@ TEST_P(RegionalWaysRules, ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTo
   }
 }
 
+TEST_P(RegionalWaysRules, AStandInThatHasJustRestartedGivesTheFloodsThatPassedWhileItWasDown) {
+  for (const Duration after : {0ms, 35ms, 70ms}) {
+    ThreeRegions sim;
+    sim.kill(kNear, {Role::kSwitch, Role::kAggregator});
+    sim.run_for(600ms + after);
+    // Its sums reach both other regions while those have no meter.
+    const Key key = sim.attack(kFar);
+    sim.run_for(100ms);
+    sim.kill(kHome, {Role::kSwitch, Role::kAggregator});
+    sim.run_for(120ms);
+    sim.start(kNear, Role::kSwitch);
+    sim.start(kNear, Role::kAggregator);
+    sim.require_flags(key, kHome, 500ms);
+  }
+}
+
 TEST_P(RegionalWaysRules, NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndReturns) {
   ThreeRegions sim;
   sim.attack(sim.nodes(kHome, Role::kReplica), 0.9, 5s);

@@ -12,9 +12,11 @@ mutant(sums_sent_once ALaterFrameRepairsLostOnes P8 fast/meter/tally.cpp "return
 mutant(far_clocks_are_sure UnsureClocksFlagNoCrowdThatMovesBetweenRegions P8 fast/meter/reception.cpp "label.is_whole ? Duration{}" "true ? Duration{}")
 mutant(clock_classes_mix AnUnsureClockThinsOnlyItsOwnSmallCounts P8 fast/meter/reception.cpp "std::min(label.clock_class, ClockClass::kLost)"
        "ClockClass::kLost")
-mutant(far_cuts_unreported TheCutsOfAllRegionsAddUpInTheSureRate P9 fast/meter/meter.cpp "review.heard() > 0 ? Trickles" "region == region_ ? Trickles")
+mutant(far_cuts_unreported TheCutsOfAllRegionsAddUpInTheSureRate P9 fast/meter/meter.cpp "Trickles::kCutPart *" "0 *")
 mutant(cut_ignores_share NoMoreStaysInOtherRegionsThanTheListsState P9 fast/meter/trickles.cpp "weigh(slice, piece.region_share)" "weigh(slice, 1)")
 mutant(far_is_late AFarRegionIsNotWeakForBeingFar P9 fast/meter/standings.cpp "age - (*map_)[arrival.region].path" "age")
 mutant(far_spans_run_to_now FarCountsWithIntervalsProveAFloodAndNoCrowd P8 fast/meter/evidence.cpp "far_end_ < end_bin_" "false")
 mutant(sums_in_any_order ACarpetCrossesWithinABoundAndItsLargestFloodsFirst P8 fast/meter/tally.cpp "waiting.rank = waiting.favour *" "waiting.rank = waited; (void)waiting.favour,")
+mutant(new_meter_is_not_told AStandInThatHasJustRestartedGivesTheFloodsThatPassedWhileItWasDown P8 fast/meter/meter.cpp
+       "standings_->take_newcomer()" "false")
 mutant(resent_ticks_in_order FloodsThatALostCoreTookWithItAreLateAndNotMissed P8 fast/meter/reception.cpp "std::min(ingress.first, number)" "ingress.first")

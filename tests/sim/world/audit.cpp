@@ -5,6 +5,23 @@ namespace {
 
 /// A publisher that has said nothing for this long must be named, however short a time the reader has run.
 constexpr Duration kSurelyNamed = 400ms;
+constexpr std::size_t kManyUpdates = 256;
+
+/// In a large cluster the same keys come from hundreds of publishers, and each is visited only once.
+void for_each_key(std::span<const History::Published* const> updates, std::span<const std::vector<Counts>> totals,
+                  const auto& visit) {
+  std::vector<std::vector<std::uint8_t>> seen;
+  for (const std::vector<Counts>& keys : totals.first(updates.size() > kManyUpdates ? totals.size() : 0)) {
+    seen.emplace_back(keys.size());
+  }
+  for (const History::Published* const update : updates) {
+    for (const Entry& entry : update->entries) {
+      if (seen.empty() || std::exchange(seen[update->variable][raw(entry.key)], 1) == 0) {
+        visit(update->variable, entry.key);
+      }
+    }
+  }
+}
 
 }  // namespace
 
@@ -62,11 +79,7 @@ void Audit::check_recent() {
       totals[raw(entry.key)] += entry.counts;
     }
   }
-  for (const History::Published* const update : added) {
-    for (const Entry& entry : update->entries) {
-      compare(update->variable, entry.key);
-    }
-  }
+  for_each_key(added, expected_, [this](std::uint32_t variable, Key key) { compare(variable, key); });
 }
 
 bool Audit::every_key(const std::function<bool(std::uint32_t variable, Key key)>& holds) const {

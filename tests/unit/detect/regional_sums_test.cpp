@@ -1,7 +1,10 @@
 // The frames between meters, and a tally at its limits.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "protocol/fast/meter/tally.hpp"
+#include "protocol/fast/meter/trickles.hpp"
 #include "protocol/wire/datagram_size.hpp"
 #include "unit/detect/map_rig.hpp"
 
@@ -61,6 +64,43 @@ TEST(RegionalSums, FramesFitADatagramAndSpoiltOnesDoNoLastingHarm) {
     rig.add({{Key{500}, 2 * kLimit, 0ms, 30ms}, 2 * MapRig::kInRegion});
     rig.run(250ms);
     EXPECT_EQ(rig.meters[0].started.size(), before + 1);
+  }
+}
+
+TEST(RegionalSums, NoWindowLacksMoreThanTheCutInWhateverOrderLightRecordsCome) {
+  constexpr float kShare = 0.25F;
+  constexpr std::size_t kBins = 100;
+  constexpr std::uint32_t kKeys = 50;
+  for (const std::size_t window_bins : {2, 3, 4, 5, 9, 20}) {
+    const rates::Table table({.limit = {{kLimit}, kBin * window_bins}});
+    const rates::SumKeys sum_keys;
+    rates::Trickles trickles(Touch::kLater);
+    trickles.set_table(table, sum_keys);
+    const double cut_of_bin = rates::Trickles::kCutPart * kShare * kLimit / 8 / (1s / kBin);
+    std::mt19937_64 random(window_bins);
+    std::vector<std::array<double, kBins + kBinsInSlice>> lacked(kKeys);
+    for (int nth = 0; nth < 20'000; ++nth) {
+      const auto key = static_cast<std::uint32_t>(random() % kKeys);
+      const auto first_two = static_cast<std::uint32_t>(random() % 64);
+      const auto bytes = static_cast<float>(cut_of_bin * static_cast<double>(random() % (1 + (10 * key))) / 100);
+      const DatedCounts record(Key{key}, bytes, 1, static_cast<std::uint32_t>(random() % (first_two + 1)), first_two);
+      Buffer records;
+      Writer{records}(record.word());
+      const std::uint64_t first_bin = random() % kBins;
+      const bool passes = !trickles.pass({.slice = {first_bin, records}, .region_share = kShare}).empty();
+      for (std::size_t bin = 0; bin < kBinsInSlice && !passes; ++bin) {
+        lacked[key].at(first_bin + bin) += record.bytes() * record.shares().at(bin);
+      }
+    }
+    double most = 0;
+    for (const auto& bins : lacked) {
+      for (std::size_t first = 0; first + window_bins <= bins.size(); ++first) {
+        const std::span window = std::span(bins).subspan(first, window_bins);
+        most = std::max(most, std::accumulate(window.begin(), window.end(), 0.0));
+      }
+    }
+    EXPECT_LE(most, cut_of_bin * static_cast<double>(window_bins));
+    EXPECT_GT(most, 0.7 * cut_of_bin * static_cast<double>(window_bins));
   }
 }
 

@@ -152,6 +152,13 @@ class RateMeter::State final : public SignalSink {
     if (frame == nullptr) {
       return;
     }
+    // Replicas whose own core is lost may turn to it for the floods of that time.
+    if (standings_->take_newcomer()) [[unlikely]] {
+      const auto last_bin = static_cast<std::uint64_t>((arrival.now + offset_).time_since_epoch() / kBin);
+      for (const std::unique_ptr<Sector>& sector : sectors_) {
+        sector->tally().replay(last_bin - std::min<std::uint64_t>(last_bin, timers::kTooOld / kBin), last_bin);
+      }
+    }
     const bool is_apart = exchange_->is_apart(*frame, arrival.now);
     exchange_->read(*frame, arrival, [&](const SumsLabel& label, std::span<const RegionalSum> sums) {
       if (const std::optional<Piece> piece = reception_->receive(label, arrival, is_apart)) {
@@ -364,7 +371,7 @@ class RateMeter::State final : public SignalSink {
     Tally::Strain strain;
     if (exchange_) {
       std::ranges::for_each(sectors_, [&](const auto& sector) { strain.include(sector->tally().take_strain()); });
-      for (RegionId region = 0; Reception::Review& review : own) {
+      for (RegionId region = 0; Reception::Review & review : own) {
         review.shortfall += review.heard() > 0 ? Trickles::kCutPart * reception_->map().share_of(region) : 0;
         ++region;
       }

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "protocol/fast/meter/reception.hpp"
@@ -20,6 +21,8 @@ class Standings {
 
   /// False for a copy. The frame was made so long ago.
   bool admit(const SumsFrame& frame, Duration age, const SignalArrival& arrival);
+  /// Whether a meter has started since the last call, and so lacks the sums that were sent before.
+  bool take_newcomer() { return std::exchange(has_newcomer_, false); }
   /// These two are for what an admitted frame says of a region. A meter `agrees` if it has this one's limits.
   void note(RegionId region, Reception::Review review, bool agrees, const SignalArrival& arrival);
   void note(RegionId region, RateSurvey survey, Time now);
@@ -74,6 +77,7 @@ class Standings {
   std::vector<RegionalSurvey> surveys_;
   std::vector<Duration> clock_errors_;
   std::optional<Time> began_;
+  bool has_newcomer_ = false;
 };
 
 }  // namespace tallycast::rates

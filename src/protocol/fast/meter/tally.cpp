@@ -25,6 +25,8 @@ constexpr std::size_t kSpareRows = 8;
 constexpr std::uint32_t kNoRow = UINT32_MAX;
 constexpr unsigned kPositionBits = 20;
 constexpr std::size_t kRowsAhead = 16;
+/// Most rows are of other regions. This bounds the time that a turn spends on a replay.
+constexpr std::size_t kRowsSearchedForSum = 8;
 
 std::uint64_t name_of(std::uint16_t sheet, Key key) { return (std::uint64_t{sheet} << 27U) | raw(key); }
 
@@ -94,6 +96,7 @@ void Tally::forget() {
   std::ranges::for_each(pages_, [](Page& page) { page.reset(0); });
   due_.clear();
   unswept_.clear();
+  replay_end_ = 0;
 }
 
 Scale Tally::weight_of(Key key) const {
@@ -354,12 +357,35 @@ void Tally::pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_
   outgoing_.clear();
   for (const Waiting& waiting : std::span(picked, due_.end())) {
     Row& row = *find(waiting);
-    const Sheet& sheet = pages_.at(waiting.page % kPagesKept).sheets[row.sheet];
-    outgoing_.push_back({{sheet.heading, sheet.error_us, row.wholeness > 0}, {Key{row.key}, row.ingress, row.heard}});
+    put_out(pages_.at(waiting.page % kPagesKept), row);
     row.growth = 0;
     row.is_due = 0;
   }
   due_.erase(picked, due_.end());
+  replay_up_to(most);
+}
+
+void Tally::put_out(const Page& page, const Row& row) {
+  const Sheet& sheet = page.sheets[row.sheet];
+  outgoing_.push_back({{sheet.heading, sheet.error_us, row.wholeness > 0}, {Key{row.key}, row.ingress, row.heard}});
+}
+
+void Tally::replay(std::uint64_t first_bin, std::uint64_t last_bin) {
+  replayed_ = {first_bin / kBinsInSlice};
+  replay_end_ = (last_bin / kBinsInSlice) + 1;
+}
+
+/// The oldest go first, since they are the first to be of no use.
+void Tally::replay_up_to(std::size_t most) {
+  for (std::size_t left = kRowsSearchedForSum * most;
+       replayed_.page < replay_end_ && outgoing_.size() < most && left > 0; --left) {
+    const Page& page = pages_.at(replayed_.page % kPagesKept);
+    if (page.number != replayed_.page || replayed_.row >= page.rows.size()) {
+      replayed_ = {replayed_.page + 1};
+    } else if (const Row& row = page.rows[replayed_.row++]; weight_of(Key{row.key}).share(sum_of(row.heard)) > 0) {
+      put_out(page, row);
+    }
+  }
 }
 
 }  // namespace tallycast::rates

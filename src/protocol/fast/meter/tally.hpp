@@ -60,8 +60,10 @@ class Tally {
   /// Replaces outgoing() with up to `most` of the sums that are due, the largest first. Those of a flood that
   /// `is_known` wait for a sweep, and go last.
   void pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_known, Time now);
+  /// Sends all that it has heard of these bins again, in the room that other sums leave.
+  void replay(std::uint64_t first_bin, std::uint64_t last_bin);
   [[nodiscard]] std::span<const Outgoing> outgoing() const { return outgoing_; }
-  [[nodiscard]] std::size_t due() const { return due_.size(); }
+  [[nodiscard]] std::size_t due() const { return due_.size() + (replayed_.page < replay_end_ ? 1 : 0); }
   [[nodiscard]] std::size_t unswept() const { return unswept_.size(); }
   Strain take_strain() { return std::exchange(strain_, {}); }
 
@@ -139,6 +141,8 @@ class Tally {
   bool add(Place place, std::uint32_t position, BinSums& bins, Scale weight, bool is_whole, std::uint16_t ingress);
   /// Appends what the cells lack of the sum.
   void learn(Row& row, const RegionalSum& sum, std::size_t bins, Buffer& out) const;
+  void put_out(const Page& page, const Row& row);
+  void replay_up_to(std::size_t most);
   void sweep();
   /// Puts the `most` that should go now last in `due_`.
   void rank(std::size_t most, absl::FunctionRef<bool(Key)> is_known, Time now);
@@ -156,6 +160,9 @@ class Tally {
   std::vector<Waiting> due_;
   std::vector<Waiting> unswept_;
   std::vector<Outgoing> outgoing_;
+  /// The next row to send again, and the page at which that ends.
+  Waiting replayed_;
+  std::uint64_t replay_end_ = 0;
   /// Of the records or sums in hand. Finding all before using any lets their cache misses overlap.
   std::vector<std::uint32_t> positions_;
   Strain strain_;

@@ -18,7 +18,8 @@ constexpr std::uint64_t kOverflows = 0x8080'8080'8080'8080U;
 TALLYCAST_CLONES void weigh_alike(const Slice& slice, Scale scale, float* __restrict units) {
   const std::uint8_t* const records = slice.records.data();
   for (std::size_t index = 0, size = slice.size(); index < size; ++index) {
-    units[index] = scale.share(Amount::of(DatedCounts(load<DatedCounts::kBytes>(records + (index * DatedCounts::kBytes)))));
+    units[index] =
+        scale.share(Amount::of(DatedCounts(load<DatedCounts::kBytes>(records + (index * DatedCounts::kBytes)))));
   }
 }
 
