@@ -1,10 +1,13 @@
-// A replica's tick from its adds to its coded updates, with cold caches and no network: tick_benchmark SCENARIO.toml
-// The replicas take turns on one core, and each first walks through memory, as the others' work would.
+// A replica's tick from its adds to its coded updates, with cold caches and no network:
+//   tick_benchmark SCENARIO.toml [SECOND]
+// The replicas take turns on one core, and each first walks through memory, as the others' work would. The floods of
+// that second of the scenario come in every tick.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <deque>
 
+#include "bench/workload/floods.hpp"
 #include "bench/workload/traffic.hpp"
 #include "protocol/base/prefetch.hpp"
 #include "protocol/exact/replica/pending_tick.hpp"
@@ -36,6 +39,9 @@ class TimedReplica {
     signaller_.swap_limits(0, limits);
   }
 
+  /// Each comes in two halves, which lie in different bins.
+  std::vector<Entry> floods;
+
   /// Returns the number of updates.
   std::size_t tick(std::span<const Entry> entries, Time now) {
     for (std::size_t at = 0; at < walked_.size(); at += kCacheLine) {
@@ -48,6 +54,12 @@ class TimedReplica {
     adder_.mark(now - (bench::kTick / 2));
     for (const auto& [key, counts] : entries) {
       adder_.add(key, counts);
+    }
+    for (const Duration before : {bench::kTick * 3 / 4, bench::kTick / 4}) {
+      adder_.mark(now - before);
+      for (const auto& [key, counts] : floods) {
+        adder_.add(key, counts);
+      }
     }
     end();
     signaller_.anticipate();
@@ -79,15 +91,22 @@ class TimedReplica {
   std::array<std::vector<Duration>, kStages.size()> taken_;
 };
 
-void run(const bench::Scenario& scenario) {
+void run(const bench::Scenario& scenario, Duration at) {
   const std::uint16_t count = scenario.cluster.replicas;
   const Cluster cluster{.replicas = std::vector<NodeSpec>(count, {.takes = Takes::kSums}),
                         .variables = {{.keys = scenario.cluster.prefixes, .topics = scenario.cluster.topics}},
                         .aggregators = std::vector<NodeSpec>(1)};
   bench::Traffic traffic(scenario);
   std::deque<TimedReplica> replicas;
+  const std::vector<bench::Attack> attacks = plan_attacks(scenario, traffic);
   for (std::uint16_t id = 0; id < count; ++id) {
-    replicas.emplace_back(scenario, cluster, id, traffic.draw(id, 0).size());
+    std::vector<Entry> floods;
+    for (const bench::Attack& attack : attacks) {
+      if (const Counts half = attack.between(at, at + (bench::kTick / 2)); half != Counts{} && attack.enters_by(id)) {
+        floods.push_back({attack.key, half});
+      }
+    }
+    replicas.emplace_back(scenario, cluster, id, traffic.draw(id, 0).size() + (2 * floods.size())).floods = floods;
   }
   double updates = 0;
   for (std::uint32_t tick = 1; tick <= kTicks; ++tick) {
@@ -112,7 +131,8 @@ void run(const bench::Scenario& scenario) {
 
 int main(int argc, char** argv) {
   try {
-    tallycast::run(tallycast::bench::load_scenario(argc > 1 ? argv[1] : "scenarios/kestrel.toml"));
+    tallycast::run(tallycast::bench::load_scenario(argc > 1 ? argv[1] : "scenarios/kestrel.toml"),
+                   tallycast::bench::from_seconds(argc > 2 ? std::stod(argv[2]) : 0));
   } catch (const std::exception& error) {
     std::fputs(error.what(), stderr);
     return 1;

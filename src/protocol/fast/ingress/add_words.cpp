@@ -13,8 +13,6 @@
 namespace tallycast {
 namespace {
 
-/// So many words are searched before all are.
-constexpr std::size_t kNear = 8;
 /// Up to this many are sorted by comparing.
 constexpr std::size_t kFewAdds = 32;
 constexpr unsigned kLeastDigitBits = 6;
@@ -256,28 +254,6 @@ std::span<const Entry> AddWords::sum() {
   sum_count_ = count;
   next_sum_ = next_word_ = 0;
   return {sums, count};
-}
-
-std::span<const AddWords::Word> AddWords::of_sum(std::size_t nth) {
-  const Key key = sums_[nth].key;
-  // Its first word lies behind the nth by no more than the number of repeated keys. The search has no branch to guess.
-  const Word* first = &words_[nth];
-  std::size_t places = size_ - sum_count_ + 1;
-  // The keys of a carpet are asked for in order, and each lies a few words past the last.
-  if (nth >= next_sum_ && next_word_ + kNear <= size_ && key_of(words_[next_word_ + kNear - 1]) >= key) {
-    first = &words_[next_word_];
-    places = kNear;
-  }
-  for (; places > 1; places -= places / 2) {
-    first += key_of(first[(places / 2) - 1]) < key ? places / 2 : 0;
-  }
-  const Word* end = first + 1;
-  while (end != words_.data() + size_ && key_of(*end) == key) {
-    ++end;
-  }
-  next_sum_ = nth + 1;
-  next_word_ = end - words_.data();
-  return {first, end};
 }
 
 }  // namespace tallycast

@@ -96,6 +96,9 @@ class AddWords {
   }
 
  private:
+  /// So many words are searched before all are.
+  static constexpr std::size_t kNear = 8;
+
   Word word_of(const Entry& entry, std::uint32_t tag);
   Word put_aside(Add add);
   void shorten(std::size_t size, std::uint32_t next_tag);
@@ -117,5 +120,27 @@ class AddWords {
   /// Every bit that any word has.
   Word any_ = 0;
 };
+
+inline std::span<const AddWords::Word> AddWords::of_sum(std::size_t nth) {
+  const Key key = sums_[nth].key;
+  // Its first word lies behind the nth by no more than the number of repeated keys. The search has no branch to guess.
+  const Word* first = &words_[nth];
+  std::size_t places = size_ - sum_count_ + 1;
+  // The keys of a carpet are asked for in order, and each lies a few words past the last.
+  if (nth >= next_sum_ && next_word_ + kNear <= size_ && key_of(words_[next_word_ + kNear - 1]) >= key) {
+    first = &words_[next_word_];
+    places = kNear;
+  }
+  for (; places > 1; places -= places / 2) {
+    first += key_of(first[(places / 2) - 1]) < key ? places / 2 : 0;
+  }
+  const Word* end = first + 1;
+  while (end != words_.data() + size_ && key_of(*end) == key) {
+    ++end;
+  }
+  next_sum_ = nth + 1;
+  next_word_ = end - words_.data();
+  return {first, end};
+}
 
 }  // namespace tallycast

@@ -41,6 +41,17 @@ class Selector {
       }
     }
   }
+  /// Puts those that are `wanted` first, and returns how many they are.
+  template <typename Item>
+  static std::size_t put_first(std::span<Item> items, const auto& wanted) {
+    auto placed = static_cast<std::size_t>(std::ranges::find_if_not(items, wanted) - items.begin());
+    for (std::size_t at = placed; at < items.size(); ++at) {
+      const bool is_wanted = wanted(items[at]);
+      swap_whole(items[at], items[placed]);
+      placed += is_wanted ? 1 : 0;
+    }
+    return placed;
+  }
   /// The largest is the 0th.
   static std::int32_t nth_largest(std::span<const std::int32_t> weights, std::size_t nth);
 

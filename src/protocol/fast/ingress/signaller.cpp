@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <tuple>
 #include <utility>
@@ -316,7 +317,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
                                        room / (Slice::kFixedBytes + record_bytes));
     if (signal_.rank == ordered_frames_) {
       const auto is_heavy = [this](const Record& one) { return one.weight > heavy_; };
-      const std::size_t heavy = rest.size() - std::ranges::partition(rest, is_heavy).size();
+      const std::size_t heavy = Selector::put_first(rest, is_heavy);
       sure_to_go = std::min(heavy, (most_frames - ordered_frames_) * count);
       selector_.put_largest_first(rest.first(heavy), sure_to_go);
     }
@@ -393,9 +394,35 @@ inline void Signaller::add_in_one_bin(float weight, TickCounts::Bins slice, Key 
   add_record(weight, slice, key, amount, back == 2 ? DatedCounts::kParts : 0, back >= 1 ? DatedCounts::kParts : 0);
 }
 
+[[gnu::always_inline]] inline bool Signaller::add_if_even(Key key, const TickCounts::InSlice& in,
+                                                          const KeyLimits::Scale& scale, float& weight) {
+  const Amount all = in.all;
+  const float of_bytes = all.bytes * scale.per_byte;
+  const float of_packets = all.packets * scale.per_packet;
+  weight = std::max(of_bytes, of_packets);
+  if (weight <= 0) {
+    return true;
+  }
+  const auto is_uneven = [all](Amount part) {
+    return std::abs((part.bytes * all.packets) - (part.packets * all.bytes)) >
+           kMostShareError * all.bytes * all.packets;
+  };
+  if (std::min(of_bytes, of_packets) > std::min(kWantedPart * share_, weight / 2) &&
+      (is_uneven(in.first) || is_uneven(in.first_two))) {
+    return false;
+  }
+  const auto parts_of = [&](Amount part) {
+    return in_parts(of_bytes >= of_packets ? part.bytes / all.bytes : part.packets / all.packets);
+  };
+  add_record(weight, {.newest = in.newest}, key, all, parts_of(in.first), parts_of(in.first_two));
+  return true;
+}
+
 std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries,
                                     std::span<const Choice::Ranked> chosen) {
   std::size_t most_bins = kBinsInSlice;
+  // A bit for the last bin of each slice that in_one_slice() has given.
+  std::uint32_t slices = 0;
   records_.clear();
   for (const Choice::Ranked& one : chosen) {
     const auto& [key, counts] = entries[one.position];
@@ -404,6 +431,12 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
       most_bins = std::max(most_bins, newest - back + kBinsInSlice);
       add_in_one_bin(one.weight, {.newest = static_cast<std::uint16_t>(newest - back)}, key,
                      {static_cast<float>(counts.bytes), static_cast<float>(counts.packets)}, back);
+      continue;
+    }
+    float weight = 0;
+    if (const auto in = variable.counts.in_one_slice(one.position);
+        in && add_if_even(key, *in, variable.limits.scale_of(key), weight)) {
+      slices |= std::uint32_t{1} << in->newest;
       continue;
     }
     const auto [by_bin, across_bins] = variable.counts.split(one.position);
@@ -423,53 +456,41 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
       record.word += raw(variable.limits.in_signal(key)) - raw(key);
     }
   }
-  return (most_bins / kBinsInSlice) + variable.counts.dating().intervals;
+  for (std::size_t newest = 0; newest < std::min<std::size_t>(most_bins, 32); newest += kBinsInSlice) {
+    slices &= ~(std::uint32_t{1} << newest);
+  }
+  return (most_bins / kBinsInSlice) + std::popcount(slices) + variable.counts.dating().intervals;
 }
 
 void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amount> bins, const KeyLimits& limits) {
   const Amount first = bins[2];
   const Amount first_two{first.bytes + bins[1].bytes, first.packets + bins[1].packets};
   const Amount all{first_two.bytes + bins[0].bytes, first_two.packets + bins[0].packets};
-  const KeyLimits::Scale& scale = limits.scale_of(key);
-  const float of_bytes = all.bytes * scale.per_byte;
-  const float of_packets = all.packets * scale.per_packet;
-  const float weight = std::max(of_bytes, of_packets);
-  if (weight <= 0) {
-    return;
-  }
-  const auto is_uneven = [&all](const Amount& part) {
-    return std::abs((part.bytes * all.packets) - (part.packets * all.bytes)) >
-           kMostShareError * all.bytes * all.packets;
-  };
-  if (std::min(of_bytes, of_packets) > std::min(kWantedPart * share_, weight / 2) &&
-      (is_uneven(first) || is_uneven(first_two))) {
+  if (float weight = 0; !add_if_even(key, {slice.newest, first, first_two, all}, limits.scale_of(key), weight)) {
     for (std::uint32_t back = 0; back < kBinsInSlice; ++back) {
       if (const Amount& bin = bins[back]; bin.bytes + bin.packets > 0) {
         add_in_one_bin(weight, slice, key, bin, back);
       }
     }
-    return;
   }
-  const float Amount::* const counter = of_bytes >= of_packets ? &Amount::bytes : &Amount::packets;
-  add_record(weight, slice, key, all, in_parts(first.*counter / all.*counter),
-             in_parts(first_two.*counter / all.*counter));
 }
 
 void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,
                         std::vector<Slice>& slices) const {
   const std::span<Record> taken = rest.first(count);
   rest = rest.subspan(count);
-  if (!std::ranges::is_sorted(taken, {}, &Record::slice)) {
-    std::ranges::sort(taken, {}, &Record::slice);
-  }
   // The labels follow the records, and must not move them.
   records.reserve(count * (DatedCounts::kBytes + kLongestTargetLabel));
   records.resize(count * DatedCounts::kBytes);
   slices.clear();
   for (std::size_t begin = 0, end = 0; begin < count; begin = end) {
     const std::size_t labels = records.size();
-    for (; end < count && taken[end].slice == taken[begin].slice; ++end) {
-      store<DatedCounts::kBytes>(&records[end * DatedCounts::kBytes], taken[end].word);
+    // The slices are few, and sorting by them would mispredict at every other record.
+    const auto slice = std::bit_cast<std::uint32_t>(taken[begin].slice);
+    const auto is_alike = [slice](const Record& one) { return std::bit_cast<std::uint32_t>(one.slice) == slice; };
+    end += Selector::put_first(taken.subspan(begin), is_alike);
+    for (std::size_t at = begin; at < end; ++at) {
+      store<DatedCounts::kBytes>(&records[at * DatedCounts::kBytes], taken[at].word);
     }
     for (std::size_t at = begin; !names.empty() && at < end; ++at) {
       names.label(DatedCounts(taken[at].word).key(), at - begin, records);

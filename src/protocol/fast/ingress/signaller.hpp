@@ -116,12 +116,14 @@ class Signaller {
   Sieve::Terms sieve_terms();
   /// Fills `records_` for the chosen entries, and returns the most slices that they can need.
   std::size_t make_records(Variable& variable, std::span<const Entry> entries, std::span<const Choice::Ranked> chosen);
-  /// Appends the records of one key in one slice, whose bins are given newest first.
   /// Adds a record, or several where one has no room. The last two are as for DatedCounts.
   void add_record(float weight, TickCounts::Bins slice, Key key, TickCounts::Amount amount, std::uint32_t first,
                   std::uint32_t first_two);
   /// The same for what passed so many bins before the last of the slice.
   void add_in_one_bin(float weight, TickCounts::Bins slice, Key key, TickCounts::Amount amount, std::size_t back);
+  /// Adds the record of one key in one slice. False if its bins need one each, and then only sets `weight`.
+  bool add_if_even(Key key, const TickCounts::InSlice& in, const KeyLimits::Scale& scale, float& weight);
+  /// Adds the records of one key in one slice, whose bins are given newest first.
   void add_records(Key key, TickCounts::Bins slice, std::span<const TickCounts::Amount> bins, const KeyLimits& limits);
   /// Takes `count` off the front of `rest`, and lays them out as slices.
   void lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,

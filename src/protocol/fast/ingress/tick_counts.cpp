@@ -96,6 +96,7 @@ std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
   intervals_.clear();
   for (Run& run : runs_) {
     run.bins = bins_of(run.passed, grid);
+    run.bit = run.bins.count == 1 && run.bins.newest < 32 ? 1U << run.bins.newest : UINT32_MAX;
     dating_.omits = dating_.omits || (run.bins.count == 0 && run.passed.to != Time{});
     if (run.bins.count > 1) {
       dating_.longest = std::max(dating_.longest, run.passed.to - run.passed.from);
@@ -142,7 +143,7 @@ std::pair<Counts, LastingTotals> TickCounts::totals() const {
   double bytes = 0;
   double packets = 0;
   double in_bin = 0;
-  for (const auto& [passed, lanes, bins, total] : runs_) {
+  for (const auto& [passed, lanes, bins, bit, total] : runs_) {
     if (kBin * bins.count >= kLastingInterval) {
       bytes += static_cast<double>(total.bytes);
       packets += static_cast<double>(total.packets);
