@@ -122,7 +122,8 @@ constexpr std::optional<Key> key_of(Subject subject) {
 
 namespace rates {
 class Table;
-}
+struct Received;
+}  // namespace rates
 
 /// A query in the form that is looked up. One with large groups takes long to build, so build it outside any observer.
 /// Copies share their memory.
@@ -332,6 +333,8 @@ struct RateReport {
   /// The rest of a list of over 1,024 subjects, sorted by key. These are on the list too.
   std::vector<BriefPeak> brief;
   std::optional<PresentRates> present;
+  /// For the library's own use: the frame that brought it, if one did.
+  std::shared_ptr<const rates::Received> received;
 };
 
 using RateCallback = std::function<void(const RateReport&, Time now)>;

@@ -8,6 +8,7 @@
 
 #include "detector/alerts/target_outlook.hpp"
 #include "protocol/fast/meter/target_meter.hpp"
+#include "protocol/fast/rates/frames.hpp"
 #include "runtime/threads/driver.hpp"
 
 namespace tallycast::detect {
@@ -24,6 +25,8 @@ constexpr std::size_t kMostWaiting = 32'768;
 /// In the memory of one peak.
 constexpr std::size_t kBriefInPeak = 8;
 constexpr std::size_t kPeaksInHead = 4;
+/// A frame and its judgment take the memory of this many, so a report with more waits as its frame.
+constexpr std::size_t kPeaksOfCoded = 12;
 constexpr Duration kSurveyKept = std::chrono::seconds(3);
 constexpr Duration kMisnamingShown = std::chrono::milliseconds(1500);
 
@@ -132,6 +135,16 @@ void Detector::leave(const RateReport& report, const Judgment& judgment, Time no
   const auto is_kept = [has_room](std::uint64_t id) { return id != Judgment::kCopy && (has_room || id != 0); };
   const auto count = static_cast<std::size_t>(std::ranges::count_if(judgment.ids, is_kept));
   if (count == 0 && !(has_room && (report.coverage || report.survey))) {
+    return;
+  }
+  // Reading a frame again takes less time than the page faults of its peaks, which all replicas would have at once.
+  if (has_room && report.received && (count + kPeaksInHead > kPeaksOfCoded || !report.brief.empty())) {
+    waiting_ += kPeaksOfCoded;
+    backlog_.leave([this, now, received = report.received, judgment] {
+      received->open(opened_);
+      enter(opened_, judgment, now);
+      waiting_ -= kPeaksOfCoded;
+    });
     return;
   }
   RateReport kept{report.source, report.variable, report.limit, report.digest, report.fresh, report.age};

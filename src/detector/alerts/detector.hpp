@@ -204,6 +204,8 @@ class Detector final {
   /// How many times the reader that has it has taken it.
   mutable unsigned depth_ = 0;
   AlertBook book_;
+  /// Of the frame that the book is taking. It is kept for the sake of its memory.
+  RateReport opened_;
   std::shared_ptr<const RuleTable> book_table_;
   /// Earlier rules, so that the thread that gives reports never has to free them.
   std::vector<std::shared_ptr<const RuleTable>> retired_;

@@ -430,7 +430,12 @@ std::size_t Outbox::flush() {
   return refused;
 }
 
-Inbox::Inbox(const Socket& socket, Touch touch) : socket_(&socket), buffers_(kBatch * kLargestTrain, touch) {
+Inbox::Inbox(const Socket& socket, Touch touch)
+    : socket_(&socket),
+      buffers_(kBatch * kLargestTrain, touch),
+      most_fast_(touch == Touch::kNow ? kBatch : kFastBatchBytes / kLargestTrain),
+      fast_batch_(most_fast_) {
+  std::fill_n(buffers_.all().data(), most_fast_ * kLargestTrain, 0);
   for (std::size_t index = 0; index < kBatch; ++index) {
     parts_[index].bytes = {&buffers_[index * kLargestTrain], kLargestTrain};
     prepare(index);
@@ -475,7 +480,7 @@ std::span<const Delivery> Inbox::receive(Queue queue, std::span<std::uint8_t> ro
     prepare(index);
   }
   if (queue == Queue::kFast && all_bytes > 0) {
-    fast_batch_ = std::min(kFastBatchBytes * count / all_bytes, kBatch);
+    fast_batch_ = std::min(kFastBatchBytes * count / all_bytes, most_fast_);
   }
   return std::span(deliveries_).first(count);
 }

@@ -242,8 +242,9 @@ class Inbox {
   std::array<Delivery, kBatch> deliveries_{};
   /// By queue.
   std::array<std::uint32_t, kQueues> overflows_{};
-  /// How many the next call takes of Queue::kFast.
-  std::size_t fast_batch_ = kBatch;
+  /// How many a call may take of Queue::kFast, and how many the next does. A storm must find their memory touched.
+  std::size_t most_fast_;
+  std::size_t fast_batch_;
   bool was_full_ = false;
 };
 

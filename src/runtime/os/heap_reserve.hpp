@@ -17,8 +17,8 @@ namespace tallycast {
 /// own.
 class HeapReserve {
  public:
-  /// For the updates that a busy publisher keeps, and for a meter's reports of 10,000 floods at once.
-  static constexpr std::size_t kForUpdates = std::size_t{2} << 20U;
+  /// For a publisher's first ticks and flags of a carpet, and for a meter's reports of 10,000 floods at once.
+  static constexpr std::size_t kForUpdates = std::size_t{3} << 20U;
   static constexpr std::size_t kForCarpet = std::size_t{16} << 20U;
 
   /// It touches the first `touched_bytes`, so that those bring no page faults in real time.

@@ -48,7 +48,7 @@ FastThread::FastThread(const Cluster& cluster, NodeId self, bool publishes, Sock
       for_first_(kMostTasks),
       shortfalls_(kMaxVariables),
       outbox_(socket, Queue::kFast),
-      receiver_(socket, Touch::kLater),
+      receiver_(socket, role_of(self) == Role::kReplica && !cluster.aggregators.empty() ? Touch::kLater : Touch::kNow),
       context_(fast_view(cluster), self, *this, make_seed()) {
   context_.host_clock = HostClockReader{};
   Network& network = *this;

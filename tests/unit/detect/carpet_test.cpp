@@ -164,6 +164,20 @@ TEST(Carpet, ItsFlagsTakeNoMemoryAndWaitForNoBook) {
   EXPECT_EQ(detector.active_alerts().size(), kCarpetKeys);
 }
 
+// Fresh memory is slow to touch, and every replica would touch it at once.
+TEST(Carpet, ItsRisesAndListsWaitForTheBookInLittleMemory) {
+  SumsRig rig(2, rules_with({kLimit}, 2s));
+  rig.detector.set_keeper([](bool) {});
+  rig.run(carpet(2), 1500ms, kTwoIngresses);
+  const auto in_use = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  rig.detector.catch_up();
+  const std::size_t with_backlog = in_use();
+  // That frees what the book has taken.
+  rig.detector.on_rates(empty_list(rig.detector, rig.replica_now() - 1s), rig.replica_now());
+  EXPECT_LE(with_backlog, in_use() + (1U << 20U)) << "as peaks they take 3 MiB";
+  EXPECT_EQ(rig.detector.active_alerts().size(), kCarpetKeys);
+}
+
 class LateBook : public testing::Test {
  protected:
   LateBook() {

@@ -65,9 +65,6 @@ TEST(AddWords, KeepEachAddAndItsTagOnBothSidesOfEveryWidth) {
         sum += counts;
       }
       ASSERT_EQ(kept, added.at(sums[nth].key));
-      if (words.lone_tag(nth) != AddWords::kNoTag) {
-        ASSERT_EQ(kept, (std::multiset<Add>{{sum.bytes, sum.packets, words.lone_tag(nth)}}));
-      }
       ASSERT_EQ(sum, sums[nth].counts);
     }
   }
@@ -91,9 +88,8 @@ TEST(AddWords, SumPackedAddsWhereverAWideOrRepeatedOneFalls) {
       const Counts counts{is_wide ? 1U << (19 + random.below(5)) : random.wide(19), random.wide(10)};
       if_wide = counts;
       packed.push_back(PackedAdds::pack(key, counts, packed.size()));
-      const bool is_lone = !expected.contains(key) && !is_wide;
       expected[key].first += counts;
-      expected[key].second = is_lone && tag < AddWords::kWide ? tag : AddWords::kNoTag;
+      ++expected[key].second;
       total += counts;
     }
     ASSERT_EQ(words.add(PackedAdds{packed, wide}, tag), total);
@@ -101,7 +97,11 @@ TEST(AddWords, SumPackedAddsWhereverAWideOrRepeatedOneFalls) {
     ASSERT_EQ(sums.size(), expected.size());
     for (std::size_t nth = 0; const auto& [own_key, own] : expected) {
       ASSERT_EQ(sums[nth], (Entry{own_key, own.first}));
-      ASSERT_EQ(words.lone_tag(nth++), own.second);
+      const std::span of_sum = words.of_sum(nth++);
+      ASSERT_EQ(of_sum.size(), own.second);
+      for (const AddWords::Word word : of_sum) {
+        ASSERT_EQ(std::pair(AddWords::key_of(word), words.open(word).tag), std::pair(own_key, tag));
+      }
     }
   }
 }

@@ -84,9 +84,9 @@ TALLYCAST_CLONES std::size_t open_narrow(std::span<const Word> words, Entry* __r
 }
 
 /// Makes sums of sorted words kAtOnce at a time, for as long as each is narrow and the next has another key. Returns
-/// how many that was.
-TALLYCAST_CLONES std::size_t open_lone(std::span<const Word> words, Entry* __restrict sums,
-                                       AddWords::Tag* __restrict tags) {
+/// how many that was. The `first` is the position of the first among all.
+TALLYCAST_CLONES std::size_t open_lone(std::span<const Word> words, std::uint32_t first, Entry* __restrict sums,
+                                       std::uint32_t* __restrict ends) {
   std::size_t at = 0;
   for (; at + kAtOnce < words.size(); at += kAtOnce) {
     const Word* const from = &words[at];
@@ -99,9 +99,7 @@ TALLYCAST_CLONES std::size_t open_lone(std::span<const Word> words, Entry* __res
       break;
     }
     open_at_once(from, sums + at);
-    for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
-      tags[at + nth] = static_cast<AddWords::Tag>(AddWords::tag_of(from[nth]));
-    }
+    std::iota(ends + at, ends + at + kAtOnce, first + static_cast<std::uint32_t>(at) + 1);
   }
   return at;
 }
@@ -151,7 +149,7 @@ TALLYCAST_CLONES void sort_words(std::uint8_t* words, std::uint8_t* spare, std::
 void AddWords::make_room(std::size_t adds) {
   with_room(words_, adds);
   with_room(sums_, adds);
-  with_room(lone_tags_, adds);
+  with_room(starts_, adds + 1);
 }
 
 AddWords::Word AddWords::word_of(const Entry& entry, std::uint32_t tag) {
@@ -231,14 +229,17 @@ void AddWords::sort() {
 
 std::span<const Entry> AddWords::sum() {
   Entry* const sums = with_room(sums_, size_);
-  Tag* const lone_tags = with_room(lone_tags_, size_);
+  std::uint32_t* const starts = with_room(starts_, size_ + 1);
   sort();
   std::size_t count = 0;
   Counts so_far;
   Key last_key{UINT32_MAX};
   for (std::span<const Word> rest = all(); !rest.empty();) {
-    const std::size_t lone = last_key != key_of(rest.front()) ? open_lone(rest, sums + count, lone_tags + count) : 0;
+    auto done = static_cast<std::uint32_t>(size_ - rest.size());
+    const std::size_t lone =
+        last_key != key_of(rest.front()) ? open_lone(rest, done, sums + count, starts + count + 1) : 0;
     count += lone;
+    done += static_cast<std::uint32_t>(lone);
     const std::span next = rest.subspan(lone, std::min(kAtOnce, rest.size() - lone));
     rest = rest.subspan(lone + next.size());
     // With no branches: the present sum is written again at each of its adds.
@@ -248,11 +249,9 @@ std::span<const Entry> AddWords::sum() {
       count += is_new;
       so_far = {(so_far.bytes & (is_new - 1)) + counts.bytes, (so_far.packets & (is_new - 1)) + counts.packets};
       sums[count - 1] = {last_key, so_far};
-      lone_tags[count - 1] = static_cast<Tag>(tag_of(word) | (is_new - 1));
+      starts[count] = ++done;
     }
   }
-  sum_count_ = count;
-  next_sum_ = next_word_ = 0;
   return {sums, count};
 }
 

@@ -22,9 +22,6 @@ class AddWords {
   static constexpr unsigned kTagAt = 29;
   static constexpr unsigned kKeyAt = 64 - kKeyBits;
   static constexpr std::uint32_t kWide = (1U << (kKeyAt - kTagAt)) - 1;
-  static constexpr std::uint32_t kNoTag = UINT32_MAX;
-  /// A store of a plain byte could change any member, for all that the compiler knows.
-  enum class Tag : std::uint8_t {};
 
   struct Add {
     Counts counts;
@@ -36,7 +33,7 @@ class AddWords {
   void anticipate() const {
     __builtin_prefetch(words_.data());
     __builtin_prefetch(sums_.data());
-    __builtin_prefetch(lone_tags_.data());
+    __builtin_prefetch(starts_.data());
   }
   /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small. Returns their total.
   Counts add(std::span<const Entry> entries, std::uint32_t tag = 0);
@@ -74,13 +71,10 @@ class AddWords {
   /// One entry for each key, in key order. They stay valid until the next call.
   std::span<const Entry> sum();
   [[nodiscard]] std::span<const Word> all() const { return {words_.data(), size_}; }
-  /// After sum(): the tag of the add that made its nth entry, if that was one narrow word. Otherwise kNoTag.
-  [[nodiscard]] std::uint32_t lone_tag(std::size_t nth) const {
-    const auto tag = static_cast<std::uint32_t>(lone_tags_[nth]);
-    return tag == kWide ? kNoTag : first_tag_ + tag;
-  }
   /// After sum(): those that went into its nth entry.
-  [[nodiscard]] std::span<const Word> of_sum(std::size_t nth);
+  [[nodiscard]] std::span<const Word> of_sum(std::size_t nth) const {
+    return {words_.data() + starts_[nth], words_.data() + starts_[nth + 1]};
+  }
 
   static Key key_of(Word word) { return Key{static_cast<std::uint32_t>(word >> kKeyAt)}; }
   static std::uint32_t tag_of(Word word) { return static_cast<std::uint32_t>(word >> kTagAt) & kWide; }
@@ -96,9 +90,6 @@ class AddWords {
   }
 
  private:
-  /// So many words are searched before all are.
-  static constexpr std::size_t kNear = 8;
-
   Word word_of(const Entry& entry, std::uint32_t tag);
   Word put_aside(Add add);
   void shorten(std::size_t size, std::uint32_t next_tag);
@@ -107,40 +98,15 @@ class AddWords {
   /// These three only grow. The sums' memory is also the sort's second array.
   std::vector<Word> words_;
   std::vector<Entry> sums_;
-  std::vector<Tag> lone_tags_;
+  /// The first word of each sum, and then the end of the last.
+  std::vector<std::uint32_t> starts_;
   std::vector<Add> wide_;
   std::vector<Add> spare_wide_;
   /// A word has its tag less this.
   std::uint32_t first_tag_ = 0;
   std::size_t size_ = 0;
-  std::size_t sum_count_ = 0;
-  /// The entry after the last that of_sum() was asked for, and its first word.
-  std::size_t next_sum_ = 0;
-  std::size_t next_word_ = 0;
   /// Every bit that any word has.
   Word any_ = 0;
 };
-
-inline std::span<const AddWords::Word> AddWords::of_sum(std::size_t nth) {
-  const Key key = sums_[nth].key;
-  // Its first word lies behind the nth by no more than the number of repeated keys. The search has no branch to guess.
-  const Word* first = &words_[nth];
-  std::size_t places = size_ - sum_count_ + 1;
-  // The keys of a carpet are asked for in order, and each lies a few words past the last.
-  if (nth >= next_sum_ && next_word_ + kNear <= size_ && key_of(words_[next_word_ + kNear - 1]) >= key) {
-    first = &words_[next_word_];
-    places = kNear;
-  }
-  for (; places > 1; places -= places / 2) {
-    first += key_of(first[(places / 2) - 1]) < key ? places / 2 : 0;
-  }
-  const Word* end = first + 1;
-  while (end != words_.data() + size_ && key_of(*end) == key) {
-    ++end;
-  }
-  next_sum_ = nth + 1;
-  next_word_ = end - words_.data();
-  return {first, end};
-}
 
 }  // namespace tallycast

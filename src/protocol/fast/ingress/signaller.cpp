@@ -45,6 +45,7 @@ constexpr float kMostShareError = 1.0F / 32;
 constexpr float kMostRecordsOfCount = 1024;
 /// More than a tick's frames hold. Counts get ever fewer records as a tick nears this, so huge ones cannot stall it.
 constexpr float kMostRecordsOfSplits = 32'768;
+constexpr std::size_t kSlicedAtOnce = 32;
 /// After a late tick, signals grow back to their full size within 19 ticks, which is before P8 holds again.
 constexpr double kLeastAfforded = 1.0 / 64;
 constexpr double kAffordedGrowth = 1.25;
@@ -373,16 +374,21 @@ Choice::Terms Signaller::terms(std::size_t most_frames) const {
       .turn = takes_turns ? std::optional(turn) : std::nullopt};
 }
 
-inline void Signaller::add_record(float weight, TickCounts::Bins slice, Key key, Amount amount, std::uint32_t first,
-                                  std::uint32_t first_two) {
+[[gnu::always_inline]] inline void Signaller::add_record(float weight, TickCounts::Bins slice, Key key, Amount amount,
+                                                         std::uint32_t first, std::uint32_t first_two) {
   if (amount.packets <= DatedCounts::kMostPackets) [[likely]] {
     // Made on the stack field by field, it could not be copied without a stall.
     Record& record = records_.emplace_back();
     record.weight = weight;
     record.slice = slice;
     record.word = DatedCounts(key, amount.bytes, amount.packets, first, first_two).word();
-    return;
+  } else {
+    add_huge_records(weight, slice, key, amount, first, first_two);
   }
+}
+
+void Signaller::add_huge_records(float weight, TickCounts::Bins slice, Key key, Amount amount, std::uint32_t first,
+                                 std::uint32_t first_two) {
   const float share = (kMostRecordsOfSplits - static_cast<float>(records_.size())) / 16;
   const float count =
       std::ceil(std::min(amount.packets / DatedCounts::kMostPackets, std::clamp(share, 1.0F, kMostRecordsOfCount)));
@@ -414,42 +420,48 @@ inline void Signaller::add_in_one_bin(float weight, TickCounts::Bins slice, Key 
   const auto parts_of = [&](Amount part) {
     return in_parts(of_bytes >= of_packets ? part.bytes / all.bytes : part.packets / all.packets);
   };
-  add_record(weight, {.newest = in.newest}, key, all, parts_of(in.first), parts_of(in.first_two));
+  add_record(weight, {.newest = static_cast<std::uint16_t>(in.newest)}, key, all, parts_of(in.first), parts_of(in.first_two));
   return true;
 }
 
 std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries,
                                     std::span<const Choice::Ranked> chosen) {
   std::size_t most_bins = kBinsInSlice;
-  // A bit for the last bin of each slice that in_one_slice() has given.
+  // A bit for the last bin of each slice that put_in_slice() has given.
   std::uint32_t slices = 0;
+  // The steps of one key wait for each other, so each is taken for many keys before the next.
+  std::array<Choice::Ranked, kSlicedAtOnce> waiting;
+  std::array<TickCounts::InSlice, kSlicedAtOnce> sliced;
+  std::size_t count = 0;
+  const auto add_waiting = [&] {
+    for (std::size_t nth = 0; nth < count; ++nth) {
+      const Key key = entries[waiting[nth].position].key;
+      if (float weight = 0; sliced[nth].newest != TickCounts::InSlice::kNoSlice &&
+                            add_if_even(key, sliced[nth], variable.limits.scale_of(key), weight)) {
+        slices |= 1U << sliced[nth].newest;
+      } else {
+        most_bins = std::max(most_bins, add_split(variable, key, waiting[nth]));
+      }
+    }
+    count = 0;
+  };
   records_.clear();
   for (const Choice::Ranked& one : chosen) {
-    const auto& [key, counts] = entries[one.position];
     if (const auto [bins, newest] = variable.counts.bins_if_lone(one.position); bins == 1 && one.weight > 0) {
+      const auto& [key, counts] = entries[one.position];
       const std::size_t back = newest % kBinsInSlice;
       most_bins = std::max(most_bins, newest - back + kBinsInSlice);
       add_in_one_bin(one.weight, {.newest = static_cast<std::uint16_t>(newest - back)}, key,
                      {static_cast<float>(counts.bytes), static_cast<float>(counts.packets)}, back);
       continue;
     }
-    float weight = 0;
-    if (const auto in = variable.counts.in_one_slice(one.position);
-        in && add_if_even(key, *in, variable.limits.scale_of(key), weight)) {
-      slices |= std::uint32_t{1} << in->newest;
-      continue;
-    }
-    const auto [by_bin, across_bins] = variable.counts.split(one.position);
-    most_bins = std::max(most_bins, by_bin.size());
-    for (std::size_t newest = 0; newest < by_bin.size(); newest += kBinsInSlice) {
-      add_records(key, {.newest = static_cast<std::uint16_t>(newest)}, by_bin.subspan(newest, kBinsInSlice),
-                  variable.limits);
-    }
-    for (const auto& [bins, amount] : across_bins) {
-      // Each weighs as much as its whole key, so that a key with many intervals lacks no more than the cut.
-      add_record(one.weight, bins, key, amount, 0, 0);
+    waiting[count] = one;
+    variable.counts.put_in_slice(one.position, sliced[count]);
+    if (++count == kSlicedAtOnce) {
+      add_waiting();
     }
   }
+  add_waiting();
   if (variable.limits.sums().size() > 0) {
     for (Record& record : records_) {
       const Key key = DatedCounts(record.word).key();
@@ -460,6 +472,19 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
     slices &= ~(std::uint32_t{1} << newest);
   }
   return (most_bins / kBinsInSlice) + std::popcount(slices) + variable.counts.dating().intervals;
+}
+
+std::size_t Signaller::add_split(Variable& variable, Key key, Choice::Ranked one) {
+  const auto [by_bin, across_bins] = variable.counts.split(one.position);
+  for (std::size_t newest = 0; newest < by_bin.size(); newest += kBinsInSlice) {
+    add_records(key, {.newest = static_cast<std::uint16_t>(newest)}, by_bin.subspan(newest, kBinsInSlice),
+                variable.limits);
+  }
+  for (const auto& [bins, amount] : across_bins) {
+    // Each weighs as much as its whole key, so that a key with many intervals lacks no more than the cut.
+    add_record(one.weight, bins, key, amount, 0, 0);
+  }
+  return by_bin.size();
 }
 
 void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amount> bins, const KeyLimits& limits) {

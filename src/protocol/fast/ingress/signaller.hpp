@@ -119,10 +119,14 @@ class Signaller {
   /// Adds a record, or several where one has no room. The last two are as for DatedCounts.
   void add_record(float weight, TickCounts::Bins slice, Key key, TickCounts::Amount amount, std::uint32_t first,
                   std::uint32_t first_two);
+  void add_huge_records(float weight, TickCounts::Bins slice, Key key, TickCounts::Amount amount, std::uint32_t first,
+                        std::uint32_t first_two);
   /// The same for what passed so many bins before the last of the slice.
   void add_in_one_bin(float weight, TickCounts::Bins slice, Key key, TickCounts::Amount amount, std::size_t back);
   /// Adds the record of one key in one slice. False if its bins need one each, and then only sets `weight`.
   bool add_if_even(Key key, const TickCounts::InSlice& in, const KeyLimits::Scale& scale, float& weight);
+  /// Adds those of a key whose counts may lie anywhere, and returns how many bins back they reach.
+  std::size_t add_split(Variable& variable, Key key, Choice::Ranked one);
   /// Adds the records of one key in one slice, whose bins are given newest first.
   void add_records(Key key, TickCounts::Bins slice, std::span<const TickCounts::Amount> bins, const KeyLimits& limits);
   /// Takes `count` off the front of `rest`, and lays them out as slices.

@@ -108,6 +108,36 @@ std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
   return summed_ = adds_.sum();
 }
 
+void TickCounts::put_in_slice(std::size_t nth, InSlice& in) const {
+  const std::span<const AddWords::Word> words = adds_.of_sum(nth);
+  std::uint32_t bits = 0;
+  for (const AddWords::Word word : words) {
+    bits |= runs_[adds_.open(word).tag].bit;
+  }
+  const auto newest = static_cast<std::uint32_t>(std::countr_zero(bits));
+  if (bits >> newest >> kBinsInSlice != 0) {
+    in.newest = InSlice::kNoSlice;
+    return;
+  }
+  // Most keys share the slices that are counted from the tick's newest bin.
+  const std::uint32_t usual = newest - (newest % kBinsInSlice);
+  const std::uint32_t last = bits >> usual >> kBinsInSlice == 0 ? usual : newest;
+  Counts all;
+  Counts first_two;
+  Counts first;
+  for (const AddWords::Word word : words) {
+    const auto [counts, run] = adds_.open(word);
+    const std::uint32_t bit = runs_[run].bit >> last;
+    all += counts;
+    first_two += bit > 1 ? counts : Counts{};
+    first += bit > 2 ? counts : Counts{};
+  }
+  const auto amount_of = [](Counts counts) {
+    return Amount{static_cast<float>(counts.bytes), static_cast<float>(counts.packets)};
+  };
+  in = {last, amount_of(first), amount_of(first_two), amount_of(all)};
+}
+
 TickCounts::Split TickCounts::split(std::size_t nth) {
   std::fill_n(bins_.begin(), std::exchange(used_bins_, 0), Amount{});
   across_bins_.clear();

@@ -3,9 +3,7 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <functional>
-#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -56,8 +54,10 @@ class TickCounts {
   };
   /// What one key had in the three bins of a slice: in the first, in the first two, and in all.
   struct InSlice {
+    static constexpr std::uint32_t kNoSlice = UINT32_MAX;
+
     /// The slice's last bin.
-    std::uint16_t newest = 0;
+    std::uint32_t newest = kNoSlice;
     Amount first;
     Amount first_two;
     Amount all;
@@ -106,13 +106,13 @@ class TickCounts {
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
   std::span<const Entry> finish(const BinGrid& grid);
-  /// The bins of the nth of those, if it is one small add, and otherwise none. It is far cheaper than split().
+  /// The bins of the nth of those, if it is one add, and otherwise none. It is far cheaper than split().
   [[nodiscard]] Bins bins_if_lone(std::size_t nth) const {
-    const std::uint32_t run = adds_.lone_tag(nth);
-    return run == AddWords::kNoTag ? Bins{} : runs_[run].bins;
+    const std::span words = adds_.of_sum(nth);
+    return words.size() == 1 ? runs_[adds_.open(words.front()).tag].bins : Bins{};
   }
   /// What the nth had, if one slice can hold it all. This too is far cheaper than split().
-  std::optional<InSlice> in_one_slice(std::size_t nth);
+  void put_in_slice(std::size_t nth, InSlice& in) const;
   /// What the nth had. It is valid until the next call.
   Split split(std::size_t nth);
   [[nodiscard]] const Dating& dating() const { return dating_; }
@@ -164,33 +164,5 @@ class TickCounts {
   std::vector<Bins> intervals_;
   AddWords exact_;
 };
-
-[[gnu::always_inline]] inline std::optional<TickCounts::InSlice> TickCounts::in_one_slice(std::size_t nth) {
-  const std::span<const AddWords::Word> words = adds_.of_sum(nth);
-  std::uint32_t bits = 0;
-  for (const AddWords::Word word : words) {
-    bits |= AddWords::tag_of(word) == AddWords::kWide ? UINT32_MAX : runs_[adds_.open(word).tag].bit;
-  }
-  const auto newest = static_cast<std::uint32_t>(std::countr_zero(bits));
-  if (bits >> newest >> kBinsInSlice != 0) {
-    return std::nullopt;
-  }
-  // Most keys share the slices that are counted from the tick's newest bin.
-  const std::uint32_t usual = newest - (newest % kBinsInSlice);
-  InSlice in{static_cast<std::uint16_t>(bits >> usual >> kBinsInSlice == 0 ? usual : newest)};
-  const auto add = [](Amount& sum, Amount amount, bool counts) {
-    sum = {sum.bytes + (amount.bytes * static_cast<float>(counts)),
-           sum.packets + (amount.packets * static_cast<float>(counts))};
-  };
-  for (const AddWords::Word word : words) {
-    const auto [bytes, packets] = AddWords::narrow_counts(word);
-    const Amount amount{static_cast<float>(static_cast<int>(bytes)), static_cast<float>(static_cast<int>(packets))};
-    const std::uint32_t bit = runs_[adds_.open(word).tag].bit >> in.newest;
-    add(in.all, amount, true);
-    add(in.first_two, amount, bit > 1);
-    add(in.first, amount, bit > 2);
-  }
-  return in;
-}
 
 }  // namespace tallycast

@@ -124,26 +124,17 @@ void FastLane::on_rates(const Frame& frame, Time now) {
     if (!dated || now - *dated > timers::kTooOld) {
       return;
     }
-    const Time made = std::min(*dated, now);
-    std::optional<RateReport> report = rates::decode(rates.part, made);
-    if (!report) {
+    const auto received = std::make_shared<const rates::Received>(
+        rates::Received{Buffer(rates.part.begin(), rates.part.end()), *dated, common.error, now,
+                        index_of(frame.sender()), context_->cluster.tuning.freshness_bound});
+    if (!received->open(report_)) {
       ++context_->metrics.dropped_malformed;
       return;
     }
     rises_.add(frame, now);
-    // A peak that may be too old for an alert gets its earliest date.
-    for (RatePeak& peak : report->peaks) {
-      if (const Time earliest = peak.at - common.error; now - earliest > timers::kTooOld) {
-        peak.at = earliest;
-      }
-    }
-    report->source = index_of(frame.sender());
-    if (report->age) {
-      *report->age += now - made;
-    }
-    report->fresh = report->age && *report->age <= context_->cluster.tuning.freshness_bound;
+    report_.received = received;
     for (const RateCallback& listener : listeners_) {
-      listener(*report, now);
+      listener(report_, now);
     }
   });
 }

@@ -66,8 +66,9 @@ class FastLane final : public Machine {
   std::vector<Buffer> sums_;
   std::size_t sums_made_ = 0;
   Topic mark_{};
-  /// Kept for the sake of its memory.
+  /// These two are kept for the sake of their memory.
   Signal signal_;
+  RateReport report_;
 };
 
 /// Adds the metrics of a node's other context to its status, and what the status does not say yet.

@@ -7,6 +7,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "protocol/base/fast_timers.hpp"
 #include "protocol/fast/signal/messages.hpp"
 #include "protocol/fast/signal/target.hpp"
 #include "protocol/wire/datagram_size.hpp"
@@ -19,7 +20,6 @@ using std::chrono::microseconds;
 constexpr std::size_t kMostPartBytes = kLeastMaxBody - RatesFrame::kFixedBytes;
 constexpr std::size_t kMostIngresses = 5;
 constexpr std::size_t kUsualRiseBytes = 11;
-constexpr std::size_t kUsualListedBytes = 18;
 constexpr std::size_t kUsualBriefBytes = 4;
 /// That leaves room for the head, if each has the longest label.
 constexpr std::size_t kPresentInPart = (kMostPartBytes - 64) / (14 + kLongestTargetLabel);
@@ -372,6 +372,34 @@ Buffer take_items(Unsent& unsent, std::size_t room, const RateLimit& general, Ti
   return items;
 }
 
+bool read_part(Bytes part, Time made, RateReport& report) {
+  report.peaks.clear();
+  report.brief.clear();
+  report = {.peaks = std::move(report.peaks), .brief = std::move(report.brief)};
+  In in(part, made);
+  head_fields(in, report);
+  report.peaks.reserve(kMostPartBytes / kUsualRiseBytes);
+  while (in.ok() && in.left() > 0) {
+    in.new_flags();
+    if (!in.present(false)) {
+      peak_fields(in, report.peaks.emplace_back(), report.limit);
+    } else if (in.present(false)) {
+      report.brief.reserve(kMostPartBytes / kUsualBriefBytes);
+      brief_fields(in, report.brief.emplace_back());
+    } else if (report.peaks.empty()) {
+      return false;
+    } else {
+      RatePeak& peak = report.peaks.emplace_back(report.peaks.back());
+      rise_fields(in, peak);
+      peak.proven = peak.rate;
+    }
+  }
+  const bool is_sorted = report.coverage ? std::ranges::is_sorted(report.peaks, {}, &RatePeak::subject) &&
+                                               std::ranges::is_sorted(report.brief, {}, &BriefPeak::key)
+                                         : report.brief.empty();
+  return in.ok() && is_sorted;
+}
+
 }  // namespace
 
 std::vector<Buffer> encode(const RateReport& report, Time made) {
@@ -419,28 +447,26 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
 
 std::optional<RateReport> decode(Bytes part, Time made) {
   RateReport report;
-  In in(part, made);
-  head_fields(in, report);
-  report.peaks.reserve(in.left() / (report.coverage ? kUsualListedBytes : kUsualRiseBytes));
-  while (in.ok() && in.left() > 0) {
-    in.new_flags();
-    if (!in.present(false)) {
-      peak_fields(in, report.peaks.emplace_back(), report.limit);
-    } else if (in.present(false)) {
-      report.brief.reserve(report.brief.empty() ? 1 + (in.left() / kUsualBriefBytes) : 0);
-      brief_fields(in, report.brief.emplace_back());
-    } else if (report.peaks.empty()) {
-      return std::nullopt;
-    } else {
-      RatePeak& peak = report.peaks.emplace_back(report.peaks.back());
-      rise_fields(in, peak);
-      peak.proven = peak.rate;
+  return read_part(part, made, report) ? std::optional(std::move(report)) : std::nullopt;
+}
+
+bool Received::open(RateReport& report) const {
+  const Time made = std::min(dated, now);
+  if (!read_part(part, made, report)) {
+    return false;
+  }
+  // A peak that may be too old for an alert gets its earliest date.
+  for (RatePeak& peak : report.peaks) {
+    if (const Time earliest = peak.at - error; now - earliest > timers::kTooOld) {
+      peak.at = earliest;
     }
   }
-  const bool is_sorted = report.coverage ? std::ranges::is_sorted(report.peaks, {}, &RatePeak::subject) &&
-                                               std::ranges::is_sorted(report.brief, {}, &BriefPeak::key)
-                                         : report.brief.empty();
-  return in.ok() && is_sorted ? std::optional(std::move(report)) : std::nullopt;
+  report.source = source;
+  if (report.age) {
+    *report.age += now - made;
+  }
+  report.fresh = report.age && *report.age <= freshness_bound;
+  return true;
 }
 
 }  // namespace tallycast::rates
