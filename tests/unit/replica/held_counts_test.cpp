@@ -8,10 +8,10 @@
 namespace tallycast {
 namespace {
 
-TEST(HeldCounts, GivesBackExactlyWhatWasAddedWhateverItsSize) {
+void give_back_all(Instructions instructions) {
   rig::Random random(1);
   for (const std::uint32_t keys : {1U, 15U, 16U, 1000U, 1024U, 70'001U}) {
-    HeldCounts held(keys);
+    HeldCounts held(keys, instructions);
     std::map<Key, Counts> expected;
     for (int tick = 0; tick < 500 || !expected.empty(); ++tick) {
       std::vector<Entry> entries(tick < 500 ? random.below(60) : 0);
@@ -21,7 +21,7 @@ TEST(HeldCounts, GivesBackExactlyWhatWasAddedWhateverItsSize) {
       }
       held.add(entries);
       ASSERT_EQ(held.size(), expected.size());
-      const std::size_t most = random.below(50);
+      const std::size_t most = random.below(tick % 100 == 99 ? 2000 : 50);
       std::vector<Entry> drained;
       held.take(most, true, drained);
       // It gives fewer only if it has reached the last key.
@@ -35,6 +35,11 @@ TEST(HeldCounts, GivesBackExactlyWhatWasAddedWhateverItsSize) {
       }
     }
   }
+}
+
+TEST(HeldCounts, GivesBackExactlyWhatWasAddedWhateverItsSize) {
+  give_back_all(Instructions::kPlain);
+  give_back_all(best_instructions());
 }
 
 TEST(HeldCounts, NoKeyStarvesWhileLowerOnesKeepComing) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/base/pages.hpp"
+#include "protocol/wire/instructions.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -14,7 +15,7 @@ namespace tallycast {
 /// Takes 4 bytes for each key of the variable, and 16 more for each whose counts have outgrown those.
 class HeldCounts {
  public:
-  explicit HeldCounts(std::uint32_t keys);
+  explicit HeldCounts(std::uint32_t keys, Instructions instructions = best_instructions());
 
   void grow(std::uint32_t keys);
   void add(std::span<const Entry> entries);
@@ -32,9 +33,16 @@ class HeldCounts {
   static constexpr std::uint32_t kKeysPerLine = 16;
 
   void add_wide(std::uint32_t& cell, Counts counts);
-  /// Empties the cursor's line from the cursor on, until `out` has `end` entries.
-  void take_line(std::size_t end, std::vector<Entry>& out);
+  Counts take_wide(std::uint32_t cell);
+  /// The next lines from the cursor's on that may have counts. It asks for their memory, and returns their number.
+  [[nodiscard]] std::size_t find_lines(std::span<std::uint32_t> found) const;
+  /// Lists the keys that have counts in the line that begins with the `first`, but for so many at its start.
+  std::size_t list_filled(const std::uint32_t* cells, std::uint32_t first, std::uint32_t from,
+                          std::uint32_t* keys) const;
+  /// Appends up to `most` from the cursor on. False if no line from there on has any.
+  bool take_some(std::size_t most, std::vector<Entry>& out);
 
+  Instructions instructions_;
   /// By key: zero, small counts, or small::kTooLarge plus a position in `wide_`.
   Pages<std::uint32_t> cells_;
   /// One bit for each line that may have counts.
@@ -44,8 +52,6 @@ class HeldCounts {
   std::uint32_t first_free_ = 0;
   std::size_t size_ = 0;
   std::uint32_t cursor_ = 0;
-  /// The word of `lines_` in which the cursor was last seen. The lines of the next are on their way into the cache.
-  std::uint32_t fetched_word_ = 0;
 };
 
 }  // namespace tallycast
