@@ -420,7 +420,8 @@ inline void Signaller::add_in_one_bin(float weight, TickCounts::Bins slice, Key 
   const auto parts_of = [&](Amount part) {
     return in_parts(of_bytes >= of_packets ? part.bytes / all.bytes : part.packets / all.packets);
   };
-  add_record(weight, {.newest = static_cast<std::uint16_t>(in.newest)}, key, all, parts_of(in.first), parts_of(in.first_two));
+  add_record(weight, {.newest = static_cast<std::uint16_t>(in.newest)}, key, all, parts_of(in.first),
+             parts_of(in.first_two));
   return true;
 }
 
