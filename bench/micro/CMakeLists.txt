@@ -27,3 +27,7 @@ target_link_libraries(tick_benchmark PRIVATE tallycast_library tallycast_workloa
 add_executable(c_calls_benchmark c_calls.cpp)
 tallycast_defaults(c_calls_benchmark)
 target_link_libraries(c_calls_benchmark PRIVATE tallycast_library tallycast_process benchmark::benchmark)
+
+add_executable(calls_benchmark calls.cpp)
+tallycast_defaults(calls_benchmark)
+target_link_libraries(calls_benchmark PRIVATE tallycast_library tallycast_process fmt::fmt)
