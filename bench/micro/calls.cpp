@@ -170,7 +170,7 @@ class Rig {
         add_for(200ms, false, 5e6);
       }
     });
-    const auto small_reads = [this](auto method) {
+    const auto small_reads = [](auto method) {
       std::vector<Duration> times;
       // A local read of a key that a witness has just given would be refused.
       const std::vector<Key> keys = random_keys(4096, false);

@@ -108,7 +108,8 @@ def run(program, takes, folder):
         CLUSTER.format(host=host, takes=takes) + "".join(WITNESS.format(host=host, id=id) for id in range(3))
     )
     (folder / "cluster.key").write_text(secrets.token_hex(32))
-    token = subprocess.check_output([program, "tokens", "add", "app", "--role", "publish", "--cluster", file])
+    argv = [program, "tokens", "add", "app", "--role", "publish", "--cluster", file]
+    token = subprocess.check_output(argv, stderr=subprocess.DEVNULL)
     quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
     nodes = [
         subprocess.Popen([program, role, "--cluster", file, "--id", str(id)], **quiet)

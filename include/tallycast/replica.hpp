@@ -99,7 +99,7 @@ struct PublishPart {
   std::future<PublishResult> result;
 };
 
-/// The most keys in one read from a witness.
+/// The most keys in one read from a witness. A longer read waits for a rollup.
 inline constexpr std::size_t kMaxReadKeys = 16'384;
 
 class ReplicaDriver;
@@ -141,11 +141,12 @@ class Variable {
   /// Takes these out of the same counts, as far as they are there. No adder may be in use meanwhile.
   void withdraw_held(std::span<const Entry> entries) const;
 
-  /// Puts the counts into the next tick, after those of earlier calls. They are saved, and can be read, all together or
-  /// not at all. Refused at once while the replica is not registered in the keys' shard, has a full window of unsaved
-  /// updates there, has one that no switch answers or that has been unsaved for 1 s, or must slow down for a queue.
-  /// Throws Error for a key out of range, keys of several shards, over kMaxPublishEntries entries, or counts that are
-  /// negative(). With no times, the counts enter the totals but no rate.
+  /// Sends the counts after those of earlier calls: at once if those are few and saved, and otherwise with the next
+  /// tick. They are saved, and can be read, all together or not at all. Refused at once while the replica is not
+  /// registered in the keys' shard, has a full window of unsaved updates there, has one that no switch answers or that
+  /// has been unsaved for 1 s, or must slow down for a queue. Throws Error for a key out of range, keys of several
+  /// shards, over kMaxPublishEntries entries, or counts that are negative(). With no times, the counts enter the totals
+  /// but no rate.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
   /// The same for counts that passed at unknown moments between two times. They prove a rate only in spans that hold
   /// both. Times that are yet to come count as now.
@@ -163,7 +164,8 @@ class Variable {
   ///
   /// A replica that takes sums asks a witness, for at most kMaxReadKeys, and waits for the answer. If none comes in
   /// time it gives its own totals with their true age, or nothing if those might lack what an earlier answer had.
-  /// Inside an observer or Replica::exclusively it never waits.
+  /// For more keys it waits up to 2.5 s for its own totals to have all that was saved before the call, or half of
+  /// `max_age` earlier. Inside an observer or Replica::exclusively it never waits.
   [[nodiscard]] OptionalReading read(std::span<const Key> keys, std::optional<Duration> max_age = {}) const;
   /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
   /// are up to about 0.7 s old, or 2 s under the heaviest load. It gives nothing while they are behind what read() has

@@ -2,11 +2,13 @@
 
 import http.client
 import json
+import operator
 import select
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import repeat
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlencode, urlsplit
 
@@ -95,7 +97,7 @@ class Client:
         failure: type[Error] = Unavailable
         try:
             self._connect()
-            failure = Unavailable if body is None else UnknownOutcome
+            failure = Unavailable if body is None or name == "read" else UnknownOutcome
             self._connection.request("GET" if body is None else "POST", path, body, self._headers)
             response = self._connection.getresponse()
             if not response.getheader("Tallycast-Answer"):
@@ -140,38 +142,46 @@ class Variable:
         return self.client._call("publish", {"variable": self.name, **times, **more}, json.dumps({"counts": items}))
 
     def read(self, keys: Iterable[int], require_fresh: bool = False, max_age_ms: int | None = None) -> Reading:
-        """Reads 0 to 16,384 keys. With `require_fresh`, stale totals raise Unavailable.
+        """Reads 0 to 1,048,576 keys, each shard's at one instant. With `require_fresh`, stale totals raise Unavailable.
 
-        `max_age_ms` takes the place of the cluster's freshness bound.
+        `max_age_ms` takes the place of the cluster's freshness bound, which a read of many keys takes too long to meet.
         """
-        return _reading_of(self.client._call("totals", self._query(keys, require_fresh, max_age_ms)))
+        listed, text = _list_of(keys)
+        return _reading_of(listed, self.client._call("read", self._query(require_fresh, max_age_ms), text))
 
     def follow(
         self, keys: Iterable[int], require_fresh: bool = False, max_age_ms: int | None = None
     ) -> Iterator[Reading]:
-        """Reads the keys now, and again whenever any has changed. After the first, it waits out any outage."""
-        query = self._query(keys, require_fresh, max_age_ms)
+        """Reads up to 16,384 keys now, and again whenever any has changed. After the first, it waits out any outage."""
+        listed, text = _list_of(keys)
+        query = self._query(require_fresh, max_age_ms) | {"after": ""}
         while True:
             try:
-                answer = self.client._call("totals", query)
+                answer = self.client._call("read", query, text)
             except Unavailable:
-                if "after" not in query:
+                if not query["after"]:
                     raise
                 time.sleep(_RETRY_AFTER_S)
                 continue
-            if answer["version"] != query.get("after"):
+            if answer["version"] != query["after"]:
                 query["after"] = answer["version"]
-                yield _reading_of(answer)
+                yield _reading_of(listed, answer)
 
-    def _query(self, keys: Iterable[int], require_fresh: bool, max_age_ms: int | None) -> dict[str, str]:
-        if isinstance(keys, range) and keys and keys.step == 1:
-            listed = f"{keys[0]}-{keys[-1]}"
-        else:
-            listed = ",".join(map(str, keys))
+    def _query(self, require_fresh: bool, max_age_ms: int | None) -> dict[str, str]:
         bound = {} if max_age_ms is None else {"max_age_ms": str(max_age_ms)}
-        return {"variable": self.name, "keys": listed} | bound | ({"require": "fresh"} if require_fresh else {})
+        return {"variable": self.name} | bound | ({"require": "fresh"} if require_fresh else {})
 
 
-def _reading_of(answer: Any) -> Reading:
-    totals = {one["key"]: Counts(one["bytes"], one["packets"]) for one in answer["totals"]}
-    return Reading(totals, answer["fresh"], answer["age_ms"])
+def _list_of(keys: Iterable[int]) -> tuple[Iterable[int], str]:
+    """The keys, which can now be gone through again, and their text."""
+    if isinstance(keys, range) and keys and keys.step == 1:
+        return keys, f"{keys[0]}-{keys[-1]}"
+    listed = list(map(operator.index, keys))
+    return listed, json.dumps(listed, separators=(",", ":"))[1:-1]
+
+
+def _reading_of(keys: Iterable[int], answer: Any) -> Reading:
+    # Counts() would run Python code for each key, and the garbage collector would search a growing dict many times.
+    pairs = zip(answer["totals"]["bytes"], answer["totals"]["packets"], strict=True)
+    counts = list(map(tuple.__new__, repeat(Counts), pairs))
+    return Reading(dict(zip(keys, counts, strict=True)), answer["fresh"], answer["age_ms"])

@@ -457,7 +457,7 @@ class CommandLine {
         command.add_flag("--split", options->split,
                          "Save each shard's counts by themselves, and print each one's outcome");
       } else if (action != list_variables) {
-        command.add_option("keys", options->keys, "Such as 3,7,100-199")->required();
+        command.add_option("keys", options->keys, "Such as 3,7,100-199, or - for standard input")->required();
         add_freshness_options(command, options->freshness, "Print no stale totals");
       }
     };

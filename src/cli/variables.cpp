@@ -1,13 +1,17 @@
 #include "cli/variables.hpp"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "cli/running.hpp"
 #include "detector/http/url_client.hpp"
+#include "detector/node/counts_request.hpp"
 #include "detector/node/variables_api.hpp"
 
 namespace tallycast::cli {
@@ -38,21 +42,33 @@ int exit_status_of(const Answer& answer) {
   return 0;
 }
 
+/// A list on standard input may have white space between its parts.
 Call totals_call(const ThinOptions& options) {
-  Call call{"/v1/totals", {{"variable", options.variable}, {"keys", options.keys}}};
+  Call call{"/v1/read", {{"variable", options.variable}}, service::Method::kPost, options.keys};
+  if (options.keys == "-") {
+    std::ostringstream input;
+    input << std::ifstream("/dev/stdin").rdbuf();
+    call.body = absl::StrJoin(absl::StrSplit(input.str(), absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty()), ",");
+  }
   options.freshness.add_to(call.query);
   return call;
 }
 
 /// Leaves out those that `earlier` has too.
-void print_totals(const Json& answer, const Json& earlier) {
-  for (std::size_t nth = 0; const Json& total : answer.at("totals")) {
-    if (earlier.is_null() || earlier.at("totals").at(nth++) != total) {
-      fmt::print("{} {} {} {}\n", total.at("key").dump(), total.at("bytes").dump(), total.at("packets").dump(),
-                 answer.at("fresh") ? "fresh" : "stale");
+void print_totals(const Call& call, const Json& answer, const Json& earlier) {
+  const std::vector<Key> keys = service::parse_keys(call.body);
+  const Json& bytes = answer.at("totals").at("bytes");
+  const Json& packets = answer.at("totals").at("packets");
+  const char* const freshness = answer.at("fresh") ? "fresh" : "stale";
+  fmt::memory_buffer text;
+  for (std::size_t nth = 0; nth < keys.size(); ++nth) {
+    if (earlier.is_null() || earlier.at("totals").at("bytes").at(nth) != bytes.at(nth) ||
+        earlier.at("totals").at("packets").at(nth) != packets.at(nth)) {
+      fmt::format_to(fmt::appender(text), "{} {} {} {}\n", raw(keys[nth]), bytes.at(nth).get<std::uint64_t>(),
+                     packets.at(nth).get<std::uint64_t>(), freshness);
     }
   }
-  if (std::fflush(stdout) != 0) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
     throw Error("cannot write the totals");
   }
 }
@@ -108,19 +124,21 @@ int list_variables(const ThinOptions& options) {
 }
 
 int read_variable(const ThinOptions& options) {
-  print_totals(body_of(ask(options, totals_call(options))), nullptr);
+  const Call call = totals_call(options);
+  print_totals(call, body_of(ask(options, call)), nullptr);
   return 0;
 }
 
 int follow_variable(const ThinOptions& options) {
-  Json last = body_of(ask(options, totals_call(options)));
-  print_totals(last, nullptr);
+  Call call = totals_call(options);
+  call.query.emplace_back("after", "");
+  Json last = body_of(ask(options, call));
+  print_totals(call, last, nullptr);
   for (std::string trouble;;) {
-    Call call = totals_call(options);
-    call.query.emplace_back("after", last.at("version"));
+    call.query.back().second = last.at("version");
     const Answer answer = ask(options, call);
     if (answer.status != 0 && answer.status != http_status::kUnavailable) {
-      print_totals(body_of(answer), last);
+      print_totals(call, body_of(answer), last);
       last = answer.body;
     } else {
       fmt::print(stderr, "{}",

@@ -105,7 +105,8 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
     assert thin("list").stdout == "greetings 1\nrequests 1024\nerrors 70000\n"
     assert "out of range" in thin("publish errors 1:1:1 70000:1:1", status=1).stderr
     assert "KEY:BYTES:PACKETS" in thin("publish errors 1:-1:1", status=1).stderr
-    assert "16384 keys" in thin("read errors 0-16384", status=1).stderr
+    assert "1048576 keys" in thin("read errors 0-1048576", status=1).stderr
+    assert "16384 keys" in thin("follow errors 0-16384", status=1).stderr
     assert "no variable" in thin("read absent 0", status=1).stderr
     assert eventually(lambda: thin("read errors 1")).stdout.startswith("1 0 0 ")
     argv = ["timeout", str(PATIENCE_S), PROGRAM, "variables", "follow", "errors", "1,69999"]
@@ -124,6 +125,33 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
     library.start()
     with tallycast.Client(library.url, library.token) as client:
         await_totals(client.variable("errors"), {69999: (2**64 - 1, 1), 79999: (0, 0)})
+
+
+def test_a_million_keys_are_read_in_one_call(library, monkeypatch):
+    eventually(lambda: library.run(f"variables add wide --keys {2**21}"))
+    saved = {0: (1, 2), 2**20 - 1: (2**63 - 1, 4), 2**21 - 2: (5, 6)}
+    scattered = range(2**21 - 2, -1, -8)
+    token = library.run("tokens add reader --role read").stdout.strip()
+    library.stop(("replica", 0))
+    library.start()
+    with tallycast.Client(library.url, library.token) as writer, tallycast.Client(library.url, token) as reader:
+        insist(writer.variable("wide").publish, saved)
+        wide = reader.variable("wide")
+        await_totals(wide, saved)
+        for keys in (range(2**20), scattered):
+            reading = insist(wide.read, keys, True, 3_600_000)
+            assert list(reading.totals) == list(keys)
+            assert {key: total for key, total in reading.totals.items() if any(total)} == {
+                key: total for key, total in saved.items() if key in keys
+            }
+        assert not insist(wide.read, scattered, False, 1).fresh
+        with pytest.raises(tallycast.Error, match="1048576 keys"):
+            wide.read(range(2**20 + 1))
+    monkeypatch.setenv("TALLYCAST_URL", library.url)
+    monkeypatch.setenv("TALLYCAST_TOKEN", token)
+    argv, listed = [PROGRAM, "variables", "read", "wide", "-"], "".join(f"{key}\n" for key in scattered)
+    lines = eventually(lambda: subprocess.run(argv, input=listed, capture_output=True, text=True).stdout).splitlines()
+    assert len(lines) == len(scattered) and lines[0].startswith(f"{2**21 - 2} 5 6 ") and lines[-1].startswith("6 0 0 ")
 
 
 def test_a_caller_names_its_own_freshness_bound(library, monkeypatch):

@@ -32,6 +32,9 @@ constexpr unsigned kIdleSeconds = 60;
 /// A node would not use its connection again, but may not get round to closing it.
 constexpr unsigned kIdleSecondsOfNode = 2 * kLongestRest.count();
 constexpr auto kDrainLimit = std::chrono::seconds(1);
+/// The one POST that changes nothing. Its body may list a million keys of eight digits.
+constexpr std::string_view kReadPath = "/v1/read";
+constexpr std::size_t kMostReadBodyBytes = std::size_t{10} << 20U;
 
 /// One request, from its headers to the end of its answer.
 struct Exchange {
@@ -47,7 +50,7 @@ struct Exchange {
   std::size_t most_body_bytes = kMaxBodyBytes;
   /// The daemon sends the body from here.
   Response response;
-  /// Its part of kMaxUnreadBytes.
+  /// Its part of kMaxUnreadBytes, for a long body and then for its answer.
   std::size_t unread_bytes = 0;
 };
 
@@ -153,7 +156,7 @@ MHD_Result send(MHD_Connection* connection, Exchange& call, Response answer) {
 
 /// A new call needs the highest role unless it only reads.
 TokenRole role_for(std::string_view path, Method method) {
-  if (method == Method::kGet) {
+  if (method == Method::kGet || path == kReadPath) {
     return TokenRole::kRead;
   }
   return path == "/v1/publish" ? TokenRole::kPublish : TokenRole::kOperate;
@@ -175,7 +178,8 @@ std::optional<Response> refusal_of(MHD_Connection* connection, const Route* rout
   }
   // Clients and gateways take either header as leave to repeat a call. See journal/idempotency-keys.md.
   for (const char* name : {"Idempotency-Key", "X-Idempotency-Key"}) {
-    if (route->method == Method::kPost && MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name) != nullptr) {
+    if (role_for(path, route->method) != TokenRole::kRead &&
+        MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name) != nullptr) {
       return Response::error(
           http_status::kMalformed,
           fmt::format("refused, and never applied: nodes keep no {}, so a repeat would take effect twice; leave the "
@@ -294,19 +298,26 @@ class HttpServer::Daemon {
     }
   }
 
-  /// Nodes read promptly, and a POST has had its effect, so only a client's reads are refused.
+  /// Nodes read promptly, and other calls have had their effect, so only a client's reads are refused.
   Response if_room(Exchange& call, Response response) {
+    std::string().swap(call.request.body);
+    unread_bytes_ -= std::exchange(call.unread_bytes, 0);
     const std::size_t bytes = response.body.size();
-    if (bytes <= kShortAnswerBytes || call.refusal || call.signature || call.route->method == Method::kPost) {
+    if (bytes <= kShortAnswerBytes || call.refusal || call.signature || call.role != TokenRole::kRead) {
       return response;
     }
+    return take_room(call, bytes).value_or(std::move(response));
+  }
+
+  /// Returns the refusal, if there is no room.
+  std::optional<Response> take_room(Exchange& call, std::size_t bytes) {
     if (const std::size_t before = unread_bytes_.fetch_add(bytes); before != 0 && before + bytes > kMaxUnreadBytes) {
       unread_bytes_ -= bytes;
       return Response::error(http_status::kUnavailable,
                              fmt::format("refused: other clients have yet to read {} MiB of answers", before >> 20U));
     }
     call.unread_bytes = bytes;
-    return response;
+    return std::nullopt;
   }
 
   std::unique_ptr<Exchange> begin(MHD_Connection* connection, std::string_view path, std::string_view method) {
@@ -351,6 +362,10 @@ class HttpServer::Daemon {
       call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
       call->credentials = needs_token && !call->signature ? std::string(credentials) : "";
       call->role = role_for(path, call->route->method);
+      if (const std::size_t length = declared_length(connection); path == kReadPath && length > kMaxBodyBytes) {
+        call->most_body_bytes = std::min(length, kMostReadBodyBytes);
+        call->refusal = take_room(*call, call->most_body_bytes);
+      }
     }
     return call;
   }

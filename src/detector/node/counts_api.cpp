@@ -22,6 +22,8 @@ constexpr auto kRefusalShown = std::chrono::seconds(3);
 /// A follower's call reads this often, and answers after so long even if nothing has changed.
 constexpr auto kFollowEvery = std::chrono::milliseconds(20);
 constexpr auto kFollowLimit = kSaveLimit;
+/// Each has over kMaxReadKeys, and takes up to 200 MB while its answer is made.
+constexpr unsigned kMostLongReads = 4;
 
 /// The two clocks at one moment. A pause between the readings would shift a publish onto its neighbours.
 std::pair<Time, std::chrono::system_clock::time_point> read_clocks() {
@@ -40,6 +42,33 @@ Json totals_json(const std::vector<std::string_view>& prefixes, const std::vecto
     list.push_back({{"prefix", prefixes[i]}, {"bytes", totals[i].bytes}, {"packets", totals[i].packets}});
   }
   return list;
+}
+
+std::string rows_json(std::span<const Key> keys, std::span<const Counts> totals) {
+  fmt::memory_buffer text;
+  text.push_back('[');
+  for (auto key = keys.begin(); const Counts& total : totals) {
+    fmt::format_to(fmt::appender(text), FMT_COMPILE(R"({}{{"key":{},"bytes":{},"packets":{}}})"),
+                   text.size() == 1 ? "" : ",", raw(*key++), total.bytes, total.packets);
+  }
+  text.push_back(']');
+  return fmt::to_string(text);
+}
+
+/// A client parses this several times as fast as rows.
+std::string columns_json(std::span<const Counts> totals) {
+  std::string text;
+  for (const auto& [start, counter] :
+       {std::pair(R"({"bytes":[)", &Counts::bytes), std::pair(R"(],"packets":[)", &Counts::packets)}) {
+    text += start;
+    for (const Counts& total : totals) {
+      const fmt::format_int digits(total.*counter);
+      text.append(digits.data(), digits.size()).push_back(',');
+    }
+    text.resize(text.size() - (totals.empty() ? 0 : 1));
+  }
+  text += "]}";
+  return text;
 }
 
 Reading read(const Variable& variable, std::span<const Key> keys, const TotalsRequest& asked) {
@@ -122,6 +151,7 @@ std::optional<std::string_view> CountsApi::variable_in(const Request& request) c
 
 Routes CountsApi::routes() {
   return {{"/v1/publish", {Method::kPost, std::bind_front(&CountsApi::publish, this), [this] { note_refusal({}); }}},
+          {"/v1/read", {Method::kPost, std::bind_front(&CountsApi::read_columns, this)}},
           {"/v1/totals", {Method::kGet, std::bind_front(&CountsApi::totals, this)}}};
 }
 
@@ -219,8 +249,26 @@ Response CountsApi::save(const Variable& variable, std::span<const Entry> entrie
   return answer.await(kSaveLimit, splits);
 }
 
-Response CountsApi::totals_by_key(std::string_view name, const Request& request) {
-  const TotalsRequest asked = parse_totals(request);
+Response CountsApi::read_columns(const Request& request) {
+  const std::optional<std::string_view> name = variable_in(request);
+  if (!name) {
+    throw HttpError(http_status::kMalformed, "name a variable, as variable=requests");
+  }
+  return totals_by_key(*name, request, true);
+}
+
+Response CountsApi::totals_by_key(std::string_view name, const Request& request, bool in_columns) {
+  const TotalsRequest asked = parse_totals(request, in_columns);
+  const std::optional<std::string_view> after = single_value(request, "after");
+  const unsigned is_long = asked.keys.size() > kMaxReadKeys ? 1 : 0;
+  if (is_long != 0 && after) {
+    throw HttpError(http_status::kMalformed, fmt::format("follow up to {} keys", kMaxReadKeys));
+  }
+  const absl::Cleanup end_long = [&] { reading_long_ -= is_long; };
+  if ((reading_long_ += is_long) > kMostLongReads && is_long != 0) {
+    throw HttpError(http_status::kUnavailable,
+                    fmt::format("{} reads of over {} keys are already under way", kMostLongReads, kMaxReadKeys));
+  }
   const Variable variable = variable_with(*replica_, name, asked.keys);
   for (const Key key : asked.keys) {
     if (!variable.subscribed(key)) {
@@ -229,7 +277,6 @@ Response CountsApi::totals_by_key(std::string_view name, const Request& request)
                                   raw(variable.topic_of(key))));
     }
   }
-  const std::optional<std::string_view> after = single_value(request, "after");
   Reading reading = read(variable, asked.keys, asked);
   if (after && after == version_of(reading)) {
     const absl::Cleanup leave = [this] { --following_; };
@@ -241,19 +288,13 @@ Response CountsApi::totals_by_key(std::string_view name, const Request& request)
       reading = read(variable, asked.keys, asked);
     }
   }
-  fmt::memory_buffer totals;
-  totals.push_back('[');
-  for (auto key = asked.keys.begin(); const Counts& total : reading.even_if_stale()) {
-    fmt::format_to(fmt::appender(totals), FMT_COMPILE(R"({}{{"key":{},"bytes":{},"packets":{}}})"),
-                   totals.size() == 1 ? "" : ",", raw(*key++), total.bytes, total.packets);
-  }
-  totals.push_back(']');
-  return answer(asked, reading, fmt::to_string(totals), version_of(reading));
+  const std::vector<Counts>& totals = reading.even_if_stale();
+  return answer(asked, reading, in_columns ? columns_json(totals) : rows_json(asked.keys, totals), version_of(reading));
 }
 
 Response CountsApi::totals(const Request& request) {
   if (const std::optional<std::string_view> name = variable_in(request)) {
-    return totals_by_key(*name, request);
+    return totals_by_key(*name, request, false);
   }
   const TotalsRequest asked = parse_totals(request);
   const auto table = tables_();

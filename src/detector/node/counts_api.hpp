@@ -1,4 +1,4 @@
-// The calls /v1/publish and /v1/totals, by prefix or by a variable's keys.
+// The calls /v1/publish, /v1/totals and /v1/read, by prefix or by a variable's keys.
 #pragma once
 
 #include <array>
@@ -52,7 +52,9 @@ class CountsApi {
   /// `table` has the keys of a call by prefix.
   Response save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed, bool splits,
                 const ingest::PrefixTable* table = nullptr);
-  [[nodiscard]] Response totals_by_key(std::string_view name, const Request& request);
+  [[nodiscard]] Response read_columns(const Request& request);
+  /// With `in_columns`, the keys are in the body, and the answer does not repeat them.
+  [[nodiscard]] Response totals_by_key(std::string_view name, const Request& request, bool in_columns);
   /// `totals` is JSON text. It is made first, so that the age includes the time that it takes.
   [[nodiscard]] Response answer(const TotalsRequest& asked, const Reading& reading, const std::string& totals,
                                 std::string_view version = {}) const;
@@ -66,6 +68,7 @@ class CountsApi {
   /// Those of them whose keys all lie in one shard, by that, and last the others.
   std::array<std::atomic<unsigned>, kMaxShards + 1> waiting_in_{};
   std::atomic<unsigned> following_ = 0;
+  std::atomic<unsigned> reading_long_ = 0;
   std::atomic<Time> refusing_until_;
 };
 

@@ -10,7 +10,6 @@
 #include <ranges>
 #include "detector/bans/json_input.hpp"
 #include "detector/prefixes/text.hpp"
-#include "tallycast/replica.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -95,29 +94,6 @@ auto parse_items(std::string_view body, const auto& parse) {
   return counts;
 }
 
-/// As "3,7,100-199". An empty list asks for the freshness alone.
-std::vector<Key> parse_keys(std::optional<std::string_view> list) {
-  std::vector<Key> keys;
-  for (const auto part : std::views::split(list.value_or(""), ',')) {
-    const std::string_view text(part.begin(), part.end());
-    const std::size_t dash = text.find('-');
-    const std::optional<unsigned> first = ingest::parse_number(text.substr(0, dash));
-    const std::optional<unsigned> last =
-        dash == std::string_view::npos ? first : ingest::parse_number(text.substr(dash + 1));
-    if (!first || !last || *first > *last || *last >= kMaxKeys || keys.size() + *last - *first >= kMaxReadKeys) {
-      keys.clear();
-      break;
-    }
-    for (std::uint32_t key = *first; key <= *last; ++key) {
-      keys.push_back(Key{key});
-    }
-  }
-  if (keys.empty() && list != "") {
-    malformed(fmt::format("name up to {} keys, as keys=3,7,100-199", kMaxReadKeys));
-  }
-  return keys;
-}
-
 /// For a parameter that has one possible value.
 bool is_set(const Request& request, std::string_view name, std::string_view only) {
   const std::vector<std::string_view> values = request.values(name);
@@ -172,7 +148,29 @@ std::optional<Period> parse_passed(const Request& request, Time now, std::chrono
 
 bool may_split(const Request& request) { return is_set(request, "split", "true"); }
 
-TotalsRequest parse_totals(const Request& request) {
+std::vector<Key> parse_keys(std::optional<std::string_view> list) {
+  std::vector<Key> keys;
+  for (const auto part : std::views::split(list.value_or(""), ',')) {
+    const std::string_view text(part.begin(), part.end());
+    const std::size_t dash = text.find('-');
+    const std::optional<unsigned> first = ingest::parse_number(text.substr(0, dash));
+    const std::optional<unsigned> last =
+        dash == std::string_view::npos ? first : ingest::parse_number(text.substr(dash + 1));
+    if (!first || !last || *first > *last || *last >= kMaxKeys || keys.size() + *last - *first >= kMaxKeysInRead) {
+      keys.clear();
+      break;
+    }
+    for (std::uint32_t key = *first; key <= *last; ++key) {
+      keys.push_back(Key{key});
+    }
+  }
+  if (keys.empty() && list != "") {
+    malformed(fmt::format("name up to {} keys, as 3,7,100-199", kMaxKeysInRead));
+  }
+  return keys;
+}
+
+TotalsRequest parse_totals(const Request& request, bool keys_are_in_body) {
   TotalsRequest totals{.require_fresh = is_set(request, "require", "fresh"),
                        .local = is_set(request, "source", "local")};
   if (const std::optional<std::string_view> text = single_value(request, "max_age_ms")) {
@@ -180,6 +178,11 @@ TotalsRequest parse_totals(const Request& request) {
     if (totals.max_age == Duration{}) {
       malformed("max_age_ms must be a whole number above zero");
     }
+  }
+  if (keys_are_in_body) {
+    request.allow_only({"variable", "after", "require", "source", "max_age_ms"});
+    totals.keys = parse_keys(std::string_view(request.body).substr(0, request.body.find_last_not_of("\r\n") + 1));
+    return totals;
   }
   if (single_value(request, "variable")) {
     request.allow_only({"variable", "keys", "after", "require", "source", "max_age_ms"});

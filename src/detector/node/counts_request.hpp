@@ -16,6 +16,7 @@ namespace tallycast::service {
 
 inline constexpr std::size_t kMaxPrefixesInRead = 1000;
 inline constexpr std::size_t kMaxCountsInPublish = 10'000;
+inline constexpr std::size_t kMaxKeysInRead = std::size_t{1} << 20U;
 
 struct PrefixCounts {
   ingest::Prefix prefix;
@@ -48,8 +49,11 @@ struct TotalsRequest {
   std::optional<Duration> max_age;
 };
 
-/// The query of /v1/totals.
-TotalsRequest parse_totals(const Request& request);
+/// As "3,7,100-199", with up to kMaxKeysInRead. An empty list asks for the freshness alone.
+std::vector<Key> parse_keys(std::optional<std::string_view> list);
+
+/// The query of /v1/totals, or of /v1/read.
+TotalsRequest parse_totals(const Request& request, bool keys_are_in_body = false);
 
 /// The query of /v1/declare.
 VariableSpec parse_declaration(const Request& request);

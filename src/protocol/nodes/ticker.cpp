@@ -178,6 +178,9 @@ void Ticker::poll_replica(Time now) {
   const bool is_stirred = is_stirred_.load(std::memory_order_relaxed) && is_stirred_.exchange(false);
   if (is_stirred || now >= replica_due_) {
     // The host reads the clock again for end_tick.
+    if (host_->may_publish()) {
+      replica_->publish_early(std::max(now, ended_at_));
+    }
     replica_due_ = replica_->poll(std::max(now, ended_at_));
     replica_dozes_ = replica_->dozes();
     if (!replica_dozes_ && length_ <= timers::kFastDoze && !host_->awaits_acknowledgment() && !wake_ups_.allow(now)) {

@@ -54,6 +54,8 @@ struct UpdateHeader {
   static constexpr std::uint8_t kHolding = 16;
   /// It has a part of a call, which goes on in the updates after it.
   static constexpr std::uint8_t kGoesOn = 32;
+  /// It has left between two ticks for a caller who waits, so a witness does not put off its sync.
+  static constexpr std::uint8_t kEarly = 64;
   /// Updates that release 0.3.0 stored may have these flags, each with a field that is no longer read.
   static constexpr std::uint8_t kOldCut = 2;
   static constexpr std::uint8_t kOldSampling = 8;
@@ -73,6 +75,7 @@ struct UpdateHeader {
   [[nodiscard]] bool has_predecessor() const { return (flags & kHasPredecessor) != 0; }
   [[nodiscard]] bool holding() const { return (flags & kHolding) != 0; }
   [[nodiscard]] bool drained() const { return (flags & kDrained) != 0; }
+  [[nodiscard]] bool early() const { return (flags & kEarly) != 0; }
   /// How many more updates its call has.
   [[nodiscard]] std::uint16_t rest() const { return (flags & kGoesOn) != 0 ? following : 0; }
 

@@ -148,8 +148,7 @@ OptionalReading Variable::read(std::span<const Key> keys, std::optional<Duration
   }
   require_subscribed(*this, keys);
   if (keys.size() > kMaxReadKeys) {
-    throw Error(fmt::format("a read from a witness has at most {} keys, not {}; read_local takes any number",
-                            kMaxReadKeys, keys.size()));
+    return OptionalReading(driver_->read_rollup(index_, keys, max_age));
   }
   return OptionalReading(driver_->read_sums(index_, keys, driver_->totals().bound_of(max_age)));
 }

@@ -77,7 +77,15 @@ void Loop::acquire(std::unique_lock<std::mutex>& held) const {
     ++queued_;
     held.lock();
     ++admitted_;
-    admitted_.notify_one();
+    admitted_.notify_all();
+  }
+}
+
+void Loop::give_way(std::unique_lock<std::mutex>& held) const {
+  if (const unsigned admitted = admitted_; admitted != queued_ && held.owns_lock()) {
+    held.unlock();
+    admitted_.wait(admitted);
+    acquire(held);
   }
 }
 
@@ -178,11 +186,7 @@ void Loop::take_pages(std::unique_lock<std::mutex>& held) {
     inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     has_memory_for([this] { take_passed(1); });
     inside_.store({}, std::memory_order_relaxed);
-    if (const unsigned admitted = admitted_; admitted != queued_) {
-      held.unlock();
-      admitted_.wait(admitted);
-      held.lock();
-    }
+    give_way(held);
   }
 }
 

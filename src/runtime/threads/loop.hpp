@@ -71,6 +71,8 @@ class Loop : public Network {
   /// Whoever has called this may use the machine. The application's code that runs under the lock, in a turn or in
   /// call_out(), gets one that owns nothing, and must not wait for the thread.
   [[nodiscard]] std::unique_lock<std::mutex> lock() const;
+  /// Between the parts of long work: lets a caller who waits have the lock first.
+  void give_way(std::unique_lock<std::mutex>& held) const;
   /// Runs the application's code under the lock.
   void call_out(const std::function<void()>& work);
   /// Sends what the machine has sent so far. Only under the lock.

@@ -10,7 +10,9 @@ namespace {
 
 /// A longer read lets ticks pass between its parts.
 constexpr std::size_t kKeysReadAtOnce = 16'384;
-constexpr Duration kRestOfLongRead = std::chrono::microseconds(50);
+/// Under the heaviest load, a rollup has all that was saved 2 s before.
+constexpr Duration kLongestWaitForRollup = std::chrono::milliseconds(2500);
+constexpr Duration kBetweenLooksAtRollup = std::chrono::milliseconds(2);
 /// A reader that loses its core every time gets a stale answer in the end.
 constexpr int kMostTriesOfRead = 3;
 /// Moving so many counts that are held back takes about 0.1 ms.
@@ -118,6 +120,9 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
     ticks_.note_omitted(variable);
     return settled(Outcome::kRefused);
   }
+  if (replica_.take_idle(shard)) {
+    fast().publishes() ? fast().wake() : wake();
+  }
   last_in_rates() = ticks_.signal(variable, entries, passed, now);
   return waiters(shard).add(variable, entries, *number, last_in_rates());
 }
@@ -153,7 +158,36 @@ std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::spa
   }
 }
 
-std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys, Duration bound) {
+std::optional<Reading> ReplicaDriver::read_rollup(std::uint32_t variable, std::span<const Key> keys,
+                                                  std::optional<Duration> max_age) {
+  const Time began = Clock::now();
+  const Duration bound = totals_.bound_of(max_age);
+  ShardSet shards;
+  for (const Key key : keys) {
+    shards.set(map().shard_of(variable, key));
+  }
+  {
+    auto held = lock();
+    const std::vector<AnswerOrder> before = totals_.orders();
+    const auto is_over = [&] {
+      const Time now = Clock::now();
+      // There is no age until it has caught up.
+      const std::optional<Duration> age = totals_.freshness(shards, bound, now).age;
+      return !age || !may_wait(held) || now - began > kLongestWaitForRollup ||
+             (*age - (now - began) <= max_age.value_or(Duration{}) / 2 && totals_.is_after(before, shards));
+    };
+    while (!is_over()) {
+      turned_.wait_for(held, kBetweenLooksAtRollup);
+    }
+    if (!totals_.is_after(before, shards)) {
+      return std::nullopt;
+    }
+  }
+  return read_own(variable, keys, bound, true);
+}
+
+std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys, Duration bound,
+                                               bool is_in_order) {
   std::vector<Counts> totals(keys.size());
   std::unique_lock alone(reading_long_, std::defer_lock);
   auto held = lock();
@@ -172,19 +206,20 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
     }
   };
   ShardSet shards;
-  Time rested = is_long ? Clock::now() : Time{};
   for (std::size_t at = 0; at == 0 || at < keys.size(); at += kKeysReadAtOnce) {
     const std::size_t count = std::min(kKeysReadAtOnce, keys.size() - at);
-    if (!totals_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count), shards)) {
+    // A read that holds no freeze may give way only before it has read any key.
+    for (std::span rest = keys.subspan(at, count);
+         (is_long || at == 0) && !(rest = totals_.prepare_read(variable, rest)).empty();) {
+      loop().give_way(held);
+    }
+    if (!totals_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count), shards,
+                          is_in_order)) {
       return std::nullopt;
     }
     if (is_long) {
       turned_.wait(held, [this] { return !ticks_.is_due() || stopping_; });
-    }
-    // The ticks need no lock there, but other callers do.
-    if (is_long && fast().publishes() && Clock::now() - rested > context().cluster.tuning.tick) {
-      turned_.wait_for(held, kRestOfLongRead, [this] { return stopping_; });
-      rested = Clock::now();
+      loop().give_way(held);
     }
   }
   const Time now = Clock::now();

@@ -35,7 +35,13 @@ class ReplicaDriver final : public Driver, private Audience {
   static bool& last_in_rates();
   /// Only at a replica that takes sums. It waits for a witness, unless that would hold up the replica's thread.
   std::optional<Reading> read_sums(std::uint32_t variable, std::span<const Key> keys, Duration bound);
-  std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys, Duration bound);
+  /// The same for more keys than a witness takes. It waits for the rollup that has all which was saved before the call,
+  /// or half of `max_age` earlier.
+  std::optional<Reading> read_rollup(std::uint32_t variable, std::span<const Key> keys,
+                                     std::optional<Duration> max_age);
+  /// `is_in_order` is as in ShardedTotals.
+  std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys, Duration bound,
+                                  bool is_in_order = false);
   /// Replaces each key's unpublished counts. Empty entries and keys out of range are dropped.
   void revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise);
   /// That of Replica.

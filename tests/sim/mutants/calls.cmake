@@ -28,3 +28,11 @@ mutant(rest_of_repair_unasked WhoeverNeedsAPartAsksForTheRest liveness exact/led
        "header.id.number + header.rest(), std::nullopt" "header.id.number, std::nullopt")
 mutant(rest_of_saved_call_unasked WhoeverNeedsAPartAsksForTheRest liveness exact/ledger/ledger.cpp
        "want(stream, last, std::nullopt, now);" "")
+
+# A lone call leaves at once.
+mutant(call_waits_for_tick ALoneCallWaitsForNoTickAndNoTurnOfTheDisks P10 exact/replica/publisher.cpp
+       "early_.spend(1, now)" "false")
+mutant(call_waits_for_sync ALoneCallWaitsForNoTickAndNoTurnOfTheDisks P10 exact/witness/witness_machine.cpp
+       "log_.hasten();" "")
+mutant(busy_calls_leave_early ManyCallsShareTheFramesOfTicks P10 exact/replica/publisher.cpp
+       "std::max(calls, calls_in_tick_) <= kFewCalls" "true")

@@ -185,6 +185,11 @@ bool ReplicaProcess::publish_part(std::uint8_t shard, std::uint32_t variable, st
   if (!replica_->publish(shard, variable, entries)) {
     return false;
   }
+  has_caller_ = true;
+  if (replica_->take_idle(shard)) {
+    ticker_->stir();
+    (fast_.publishes() ? fast_ : main_).wake(world_->now());
+  }
   ticker_->signaller().add(variable, entries, {local_now(), local_now()}, Lanes::kFastOnly);
   for (const Entry& entry : entries) {
     note_unpublished(variable, entry);
@@ -241,6 +246,7 @@ Topic ReplicaProcess::local_topic(std::uint8_t in_shard, Topic topic) const {
 }
 
 void ReplicaProcess::on_due(Time due, Time now) {
+  has_caller_ = false;
   add_floods();
   if (world_->publishing) {
     for (const Background* const traffic : {&world_->plan.background, &world_->spray}) {

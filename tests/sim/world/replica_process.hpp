@@ -91,6 +91,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   void make_calls();
   bool publish_part(std::uint8_t shard, std::uint32_t variable, std::span<const Entry> entries);
   void on_due(Time due, Time now) override;
+  [[nodiscard]] bool awaits_acknowledgment() const override { return has_caller_; }
   void on_tick(Time due, Time now) override;
   void on_published(const PublishedUpdate& update) override;
   void on_saved(const Ack& ack, Time now) override;
@@ -114,6 +115,8 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   bool has_untaken_ = false;
   bool has_caught_up_ = false;
   std::optional<Calls> calls_;
+  /// Each caller waits until the next tick.
+  bool has_caller_ = false;
   Flags flags_;
   std::optional<detect::Detector> detector_;
   Time collected_;

@@ -106,7 +106,7 @@ TEST_F(Sums, AProofFromBeforeItsStartDoesNotCatchAReplicaUp) {
   EXPECT_TRUE(eventually([&] { return own(late, 7) == Counts{100, 1}; }));
 }
 
-TEST_F(Sums, ManyKeysAreReadAtOnceUpToTheLimit) {
+TEST_F(Sums, ManyKeysAreReadAtOnce) {
   const auto replica = join(0);
   const auto other = join(1);
   save(*replica, kMaxReadKeys - 1, {64, 1});
@@ -117,8 +117,56 @@ TEST_F(Sums, ManyKeysAreReadAtOnceUpToTheLimit) {
     return reading && reading->even_if_stale().back() == Counts{64, 1};
   }));
   keys.push_back(Key{0});
-  EXPECT_THAT([&] { (void)other->variable("traffic").read(keys); }, ThrowsMessage<Error>(HasSubstr("at most 16384")));
   EXPECT_TRUE(eventually([&] { return other->variable("traffic").read_local(keys).has_value(); }));
+}
+
+TEST_F(Sums, ALongReadHasWholePublishesAndKeepsItsOrderWithShortReads) {
+  const auto writer = join(0);
+  const auto reader = join(1);
+  const Variable traffic = reader->variable("traffic");
+  std::vector<Key> keys(kManyKeys);
+  std::ranges::generate(keys, [next = 0U]() mutable { return Key{next++}; });
+  std::atomic<std::uint64_t> given = 0;
+  const std::jthread busy([&](const std::stop_token& stop) {
+    const std::array ends{Entry{keys.front(), {1, 1}}, Entry{keys.back(), {1, 1}}};
+    while (!stop.stop_requested()) {
+      writer->variable("traffic").publish(ends).wait();
+      if (const std::optional<Reading> reading = traffic.read(std::array{keys.front()})) {
+        given = reading->even_if_stale()[0].packets;
+      }
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return given > 0; }));
+  for (const std::optional<Duration> max_age : {std::optional<Duration>(), std::optional<Duration>(1h)}) {
+    std::uint64_t before = 0;
+    std::optional<Reading> reading;
+    ASSERT_TRUE(eventually([&] {
+      before = given;
+      return (reading = traffic.read(keys, max_age)).has_value();
+    }));
+    const std::vector<Counts>& totals = reading.value().even_if_stale();
+    EXPECT_EQ(totals.front(), totals.back());
+    EXPECT_GE(totals.front().packets, before);
+    const std::optional<Reading> after = traffic.read(std::array{keys.back()});
+    EXPECT_TRUE(!after || after->even_if_stale()[0].packets >= totals.back().packets);
+    EXPECT_EQ(reading.value().freshness().age <= max_age.value_or(20ms), reading.value().freshness().fresh);
+  }
+}
+
+TEST_F(Sums, ALongReadGivesNothingWhileNoRollupHasWhatAShortOneGave) {
+  const auto replica = join(0);
+  const auto other = join(1);
+  const Variable traffic = replica->variable("traffic");
+  std::vector<Key> keys(kManyKeys);
+  std::ranges::generate(keys, [next = 0U]() mutable { return Key{next++}; });
+  save(*replica, 7, {100, 1});
+  ASSERT_TRUE(eventually([&] { return fresh(*replica, 7) == Counts{100, 1}; }));
+  nodes.clear();
+  // A rollup may have come just before the witnesses stopped.
+  const std::optional<Reading> reading = traffic.read(keys);
+  EXPECT_TRUE(!reading || (reading->even_if_stale()[7] == Counts{100, 1} && !reading->freshness().fresh));
+  replica->stop({});
+  other->stop({});
 }
 
 TEST_F(Sums, ALocalReadIsRefusedOnlyWhileItIsBehindAnEarlierReadOfItsKeys) {

@@ -144,6 +144,13 @@ PendingTick::Pieces& PendingTick::take(Time begin, Time now) {
   return pieces;
 }
 
+PendingTick::Pieces& PendingTick::take_only_calls(Time begin, Time now) {
+  pieces_.all.clear();
+  blocks_.clear();
+  take_calls(begin, pieces_, now);
+  return pieces_;
+}
+
 /// Calls share updates only if they would all fit one, because sorting by key mixes them.
 void PendingTick::take_calls(Time begin, Pieces& pieces, Time now) {
   taken_calls_.clear();

@@ -59,6 +59,8 @@ class PendingTick {
   /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next call. Only calls
   /// make them more than the room.
   Pieces& take(Time begin, Time now);
+  /// The same for the calls alone, between two ticks.
+  Pieces& take_only_calls(Time begin, Time now);
   [[nodiscard]] Bytes block_of(const Piece& piece) const {
     return Bytes(blocks_).subspan(piece.block_at, piece.block_bytes);
   }
@@ -68,6 +70,7 @@ class PendingTick {
   [[nodiscard]] std::size_t held() const;
   [[nodiscard]] bool holds_back(std::uint32_t variable) const { return variables_[variable].held.size() > 0; }
   [[nodiscard]] bool has_calls() const { return !calls_.empty(); }
+  [[nodiscard]] std::size_t calls() const { return calls_.size(); }
   /// A topic for a heartbeat. While counts are held back, it is one that all who miss them get.
   [[nodiscard]] Piece heartbeat(Time begin) const;
 

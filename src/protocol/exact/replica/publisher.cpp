@@ -11,6 +11,11 @@ namespace {
 constexpr unsigned kLeftoverOffers = 40;
 /// Sending and saving a backlog is about half of what a spray costs.
 constexpr std::size_t kPartWhenGivingWay = 4;
+/// More calls than these wait for the tick, and share its frames.
+constexpr std::size_t kFewCalls = 4;
+/// How often all publishers together may send calls between ticks. It is a fifth of the ticks of 400.
+constexpr double kEarlyPerSecond = 8000;
+constexpr double kEarlyBurst = 16;
 
 std::uint64_t in_us(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
@@ -24,6 +29,7 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, Tim
       observer_(&observer),
       pending_(context),
       registration_(std::in_place, context, link),
+      early_(kEarlyPerSecond / static_cast<double>(context.cluster.replicas.size()), kEarlyBurst),
       span_begin_(now) {}
 
 void Publisher::on_returned(const Frame& frame, Time now) {
@@ -55,7 +61,7 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
   registration_.reset();
   window_.emplace(*context_, *link_, *observer_, result->life);
   predecessor_ = end;
-  last_with_entries_ = 0;
+  last_with_entries_ = last_with_call_ = 0;
   leftover_offers_ = 0;
   published_at_ = kLongAgo;
 }
@@ -149,6 +155,20 @@ void Publisher::send_new(Time now) {
   }
 }
 
+/// An update says whether counts are held back, which only ticks that still come can know.
+bool Publisher::may_publish_early(std::size_t calls, Time now) const {
+  return std::max(calls, calls_in_tick_) <= kFewCalls && accepting(now) && saved_through() >= last_with_call_ &&
+         now - span_begin_ <= 2 * context_->cluster.tuning.tick && pending_.held() == 0;
+}
+
+bool Publisher::is_idle(Time now) const { return may_publish_early(pending_.calls() + 1, now); }
+
+void Publisher::publish_early(Time now) {
+  if (pending_.has_calls() && may_publish_early(pending_.calls(), now) && early_.spend(1, now)) {
+    publish(pending_.take_only_calls(span_begin_, now).all, UpdateHeader::kEarly, now, now);
+  }
+}
+
 void Publisher::begin_tick(Time due, Time now, bool gives_way) {
   tick_due_ = due;
   const std::size_t room = may_publish() ? window_->begin_tick(now - span_begin_, now) : 0;
@@ -160,6 +180,7 @@ void Publisher::end_tick(Time now) {
   if (!may_publish() && pending_.has_calls()) {
     return;
   }
+  calls_in_tick_ = pending_.calls();
   PendingTick::Pieces& pieces = pending_.take(span_begin_, now);
   if (may_publish()) {
     if (pieces.all.empty() && now - published_at_ >= timers::kHeartbeat && window_->has_sent_all() &&
@@ -167,7 +188,7 @@ void Publisher::end_tick(Time now) {
       pieces.all.push_back(pending_.heartbeat(span_begin_));
     }
     if (!pieces.all.empty()) {
-      publish(pieces.all, now);
+      publish(pieces.all, 0, tick_due_, now);
     }
   }
   span_begin_ = now;
@@ -177,7 +198,7 @@ void Publisher::end_tick(Time now) {
   metrics.unsaved_bytes = window_ ? window_->bytes() : 0;
 }
 
-void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
+void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, std::uint8_t flags, Time due, Time now) {
   TALLYCAST_ASSERT(window_);
   make_manifests(window_->next_id(), pieces, now);
   published_at_ = now;
@@ -185,11 +206,12 @@ void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now)
   const bool is_late = std::ranges::any_of(
       pieces, [now](const PendingTick::Piece& piece) { return piece.drained || now - piece.begin > timers::kSilent; });
   for (const PendingTick::Piece& piece : pieces) {
-    publish(*window_, piece, is_holding_ || pending_.held() > 0 || (is_late && &piece != &pieces.back()), now);
+    const bool holding = is_holding_ || pending_.held() > 0 || (is_late && &piece != &pieces.back());
+    publish(*window_, piece, flags | (holding ? UpdateHeader::kHolding : 0), due, now);
   }
 }
 
-void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now) {
+void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, std::uint8_t flags, Time due, Time now) {
   const Mark id = window.next_id();
   const std::uint64_t end_us = in_us(now.time_since_epoch());
   const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
@@ -199,12 +221,12 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
                             .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
                             .following = piece.rest,
                             .flags = static_cast<std::uint8_t>((follows ? UpdateHeader::kHasPredecessor : 0) |
-                                                               (piece.rest > 0 ? UpdateHeader::kGoesOn : 0) |
-                                                               (holding ? UpdateHeader::kHolding : 0) |
+                                                               (piece.rest > 0 ? UpdateHeader::kGoesOn : 0) | flags |
                                                                (piece.drained ? UpdateHeader::kDrained : 0)),
                             .predecessor = predecessor_};
   context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
   last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
+  last_with_call_ = piece.first_call == piece.end_call ? last_with_call_ : id.number;
   Buffer frame = window.spare_frame();
   // So that it fits any later update too.
   frame.reserve(context_->cluster.tuning.datagram_bytes);
@@ -215,7 +237,7 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
   context_->finish(frame, Kind::kUpdate);
   observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained(),
                            piece.first_call, piece.end_call});
-  window.push(std::move(frame), tick_due_);
+  window.push(std::move(frame), due);
 }
 
 void Publisher::make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now) {

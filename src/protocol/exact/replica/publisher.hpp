@@ -19,11 +19,16 @@ class Publisher {
   /// Under overload, these counts may be held back.
   void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
   void add(std::uint32_t variable, std::span<const Entry> entries) { pending_.add(variable, entries); }
-  /// These go with the next tick, whatever the load. Call it only while accepting().
+  /// These go with the next tick at the latest, whatever the load. Call it only while accepting().
   /// Returns the number of the call, as PublishedUpdate has it.
   std::uint64_t add_call(std::uint32_t variable, std::span<const Entry> entries) {
     return pending_.add_call(variable, entries);
   }
+
+  /// Whether one more call may leave before the next tick: calls are few, and all earlier ones are saved.
+  [[nodiscard]] bool is_idle(Time now) const;
+  /// Between two ticks: publishes the calls that may leave now. The next poll sends them.
+  void publish_early(Time now);
 
   /// While paused it holds back all that is added, as under overload. Calls and heartbeats go on.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
@@ -100,8 +105,10 @@ class Publisher {
   }
   /// Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
   [[nodiscard]] bool may_publish() const { return window_ && !(registration_ && registration_->has_chosen()); }
-  void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
-  void publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now);
+  [[nodiscard]] bool may_publish_early(std::size_t calls, Time now) const;
+  /// Each update gets the `flags` of UpdateHeader, and is `due` for SendWindow::push.
+  void publish(const std::vector<PendingTick::Piece>& pieces, std::uint8_t flags, Time due, Time now);
+  void publish(SendWindow& window, const PendingTick::Piece& piece, std::uint8_t flags, Time due, Time now);
   void make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now);
   /// Call just before the window sends.
   void send_manifests();
@@ -124,6 +131,10 @@ class Publisher {
   std::vector<Topic> manifest_topics_;
   Mark predecessor_;
   std::uint64_t last_with_entries_ = 0;
+  std::uint64_t last_with_call_ = 0;
+  /// How many calls the last tick had, and how often some may leave between ticks.
+  std::size_t calls_in_tick_ = 0;
+  Budget early_;
   bool is_paused_ = false;
   bool is_holding_ = false;
   bool superseded_ = false;

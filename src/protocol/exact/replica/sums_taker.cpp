@@ -277,6 +277,16 @@ std::optional<std::vector<Counts>> SumsTaker::show_own(std::uint32_t variable, s
   return std::move(own.totals);
 }
 
+std::vector<Counts> SumsTaker::show_in_order(std::uint32_t variable, std::span<const Key> keys) {
+  reads_.shown(own_);
+  return read_own(variable, keys).totals;
+}
+
+bool SumsTaker::is_after(const AnswerOrder& before) {
+  const Answer own = read_own(0, {});
+  return before.is_after_last(own) || reads_.order().is_after_last(own);
+}
+
 Time SumsTaker::read(std::uint32_t variable, std::span<const Key> keys, Reads::Done done, Time now) {
   auto give = [this, variable, asked = std::vector(keys.begin(), keys.end()),
                done = std::move(done)](std::optional<Answer> answer) {

@@ -46,11 +46,18 @@ class SumsTaker {
   [[nodiscard]] std::vector<UpdateId> positions() const;
   void add_problems(NodeStatus& status, Time now) const;
 
-  /// These four are for keys that it subscribes to, once it has caught up.
+  /// The rest are for keys that it subscribes to, once it has caught up.
   [[nodiscard]] Answer read_own(std::uint32_t variable, std::span<const Key> keys);
   /// Its own totals, for a user. No later read gives less. Empty while an earlier one may have given more for these
   /// keys.
   [[nodiscard]] std::optional<std::vector<Counts>> show_own(std::uint32_t variable, std::span<const Key> keys);
+  /// The same with no check, for a read that began at the order `before`, once is_after() has held for that. Answers
+  /// that were given meanwhile overlap it, and so may have more.
+  [[nodiscard]] std::vector<Counts> show_in_order(std::uint32_t variable, std::span<const Key> keys);
+  [[nodiscard]] const AnswerOrder& order() const { return reads_.order(); }
+  [[nodiscard]] bool is_after(const AnswerOrder& before);
+  /// As in RolledTotals.
+  bool fold_for(std::uint32_t variable, Key key) { return totals_ && totals_->fold_for(variable, key); }
   [[nodiscard]] std::optional<Answer> read_without_waiting(std::uint32_t variable, std::span<const Key> keys) {
     return reads_.without_waiting(variable, keys);
   }

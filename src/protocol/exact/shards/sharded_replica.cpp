@@ -99,6 +99,13 @@ void ShardedReplica::take_expected_tick(Time now) {
   }
 }
 
+void ShardedReplica::publish_early(Time now) {
+  if (!superseded()) {
+    calls_.run();
+    tell_publishers([now](Publisher& publisher) { publisher.publish_early(now); });
+  }
+}
+
 void ShardedReplica::poll_ticks(Time now) {
   if (!superseded()) {
     take_expected_tick(now);
@@ -114,6 +121,9 @@ Time ShardedReplica::poll(Time now) {
   } else {
     take_expected_tick(now);
   }
+  if (takes_updates_) {
+    publish_early(now);
+  }
   const Time next = Multiplexer::poll(now);
   end_turn(now);
   return next;
@@ -123,6 +133,7 @@ void ShardedReplica::end_turn(Time now) {
   for (Shard& shard : shards_) {
     const Publisher& publisher = shard.machine.publisher();
     shard.is_accepting.store(publisher.accepting(now), std::memory_order_relaxed);
+    shard.is_idle.store(publisher.is_idle(now), std::memory_order_relaxed);
     may_flag_ = may_flag_ || shard.machine.caught_up();
   }
   may_flag_ = (may_flag_ || only_publishes_somewhere()) && !superseded();

@@ -37,6 +37,8 @@ class ShardedReplica final : public Multiplexer {
   /// In their place, where the Ticker is another thread's: the next poll calls Observer::on_tick for the counts.
   void expect_tick(Time due) { tick_due_ = std::min(tick_due_, due); }
   Time poll(Time now) override;
+  /// As in Publisher, just before a poll. At a replica that takes updates, the poll does it.
+  void publish_early(Time now);
   /// Only publishes the tick that is expected. It runs no timer, and changes no total.
   void poll_ticks(Time now);
 
@@ -73,6 +75,8 @@ class ShardedReplica final : public Multiplexer {
   /// has the rest.
   std::optional<std::uint64_t> publish(std::uint8_t shard, std::uint32_t variable, std::span<const Entry> entries);
   [[nodiscard]] bool accepts(std::uint8_t shard) const { return shards_[shard].is_accepting; }
+  /// For the caller of publish(): whether it should have the replica polled now, since its call may leave at once.
+  [[nodiscard]] bool take_idle(std::uint8_t shard) { return shards_[shard].is_idle.exchange(false); }
   /// Whether the next tick has only its own counts to publish.
   [[nodiscard]] bool holds_nothing() { return calls_.size() == 0 && all_publishers(&Publisher::holds_nothing); }
   /// In any shard.
@@ -103,6 +107,7 @@ class ShardedReplica final : public Multiplexer {
     bool keeps_totals;
     /// For publish(): the Publisher's word at the last poll, and the number that it will give the next call.
     std::atomic<bool> is_accepting{false};
+    std::atomic<bool> is_idle{false};
     std::uint64_t next_call = 0;
     /// For deal().
     std::vector<Entry> dealt;

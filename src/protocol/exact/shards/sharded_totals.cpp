@@ -123,13 +123,15 @@ std::optional<std::vector<ShardedTotals::Query>> ShardedTotals::plan_read(std::u
 }
 
 bool ShardedTotals::read_own(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals,
-                             ShardSet& shards) {
+                             ShardSet& shards, bool is_in_order) {
   const std::optional<std::vector<Query>> queries = plan_read(variable, keys);
   if (!queries) {
     return false;
   }
   for (const Query& query : *queries) {
-    const std::optional<std::vector<Counts>> part = shards_[query.shard]->read_own(variable, query.keys);
+    const std::optional<std::vector<Counts>> part =
+        is_in_order ? keepers_[query.shard].sums()->show_in_order(variable, query.keys)
+                    : shards_[query.shard]->read_own(variable, query.keys);
     if (!part) {
       return false;
     }
@@ -137,6 +139,31 @@ bool ShardedTotals::read_own(std::uint32_t variable, std::span<const Key> keys, 
     shards.set(query.shard);
   }
   return true;
+}
+
+std::span<const Key> ShardedTotals::prepare_read(std::uint32_t variable, std::span<const Key> keys) {
+  for (; takes_sums_ && !keys.empty(); keys = keys.subspan(1)) {
+    const std::uint8_t shard = map().shard_of(variable, keys.front());
+    if (keepers_[shard].sums()->fold_for(variable, map().local_key(shard, variable, keys.front()))) {
+      return keys;
+    }
+  }
+  return {};
+}
+
+std::vector<AnswerOrder> ShardedTotals::orders() {
+  std::vector<AnswerOrder> orders;
+  orders.reserve(keepers_.size());
+  for (KeeperMachine& keeper : keepers_) {
+    orders.push_back(keeper.sums()->order());
+  }
+  return orders;
+}
+
+bool ShardedTotals::is_after(std::span<const AnswerOrder> orders, const ShardSet& shards) {
+  return std::ranges::all_of(followed_, [&](std::uint8_t shard) {
+    return !shards.test(shard) || keepers_[shard].sums()->is_after(orders[shard]);
+  });
 }
 
 Time ShardedTotals::read_shard(std::uint8_t shard, std::uint32_t variable, std::span<const Key> keys, bool may_wait,

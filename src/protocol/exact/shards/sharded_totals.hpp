@@ -52,7 +52,13 @@ class ShardedTotals final : public Multiplexer {
   /// unless they have all caught up.
   /// This one fills `totals`, and adds those shards to `shards`.
   [[nodiscard]] bool read_own(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals,
-                              ShardSet& shards);
+                              ShardSet& shards, bool is_in_order = false);
+  /// Does one short step of the decoding that read_own would do for these keys. Returns those that may need more.
+  [[nodiscard]] std::span<const Key> prepare_read(std::uint32_t variable, std::span<const Key> keys);
+  /// These two are for a replica that takes sums. Once its own totals in the shards of a read hold all that had been
+  /// given when that began, the read `is_in_order`, and is never refused for a later answer.
+  [[nodiscard]] std::vector<AnswerOrder> orders();
+  [[nodiscard]] bool is_after(std::span<const AnswerOrder> orders, const ShardSet& shards);
   /// Of its own totals in those shards.
   [[nodiscard]] Freshness freshness(const ShardSet& shards, Duration bound, Time now) const;
   /// The freshness bound of a read whose caller may have named one. Throws Error unless it is positive.

@@ -131,6 +131,18 @@ void RolledTotals::fold(std::size_t segment, std::uint64_t end) {
   }
 }
 
+bool RolledTotals::fold_for(std::uint32_t variable, Key key) {
+  if (!segments_->holds(variable, key)) {
+    return false;
+  }
+  const std::size_t segment = segments_->index_of(variable, key);
+  if (unfolded_[segment] >= end()) {
+    return false;
+  }
+  fold(segment, unfolded_[segment] + 1);
+  return true;
+}
+
 void RolledTotals::read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals) {
   for (std::size_t index = 0; index < keys.size(); ++index) {
     totals[index] = {};

@@ -41,6 +41,8 @@ class RolledTotals {
   [[nodiscard]] Rollup* find(std::uint64_t id);
 
   void read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals);
+  /// Does the first part of what a read of this key must do, so that the caller may pause. False if there was none.
+  bool fold_for(std::uint32_t variable, Key key);
   /// All totals of a segment that is taken.
   std::span<const Counts> read(std::size_t segment);
   /// Folds the segments whose turn has come. Call at least once in sums::kNap.

@@ -27,6 +27,8 @@ class Log {
 
   /// For the update that the ledger has kept last.
   void on_applied(Stream& stream);
+  /// The next sync begins as soon as the disk is free.
+  void hasten() { sync_due_ = kLongAgo; }
   /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
   void demand_checkpoint();
   /// Releases the bodies up to another witness's disk vector, all of which this disk has too.

@@ -202,6 +202,9 @@ bool WitnessMachine::is_needed(Bytes datagram) const {
 
 void WitnessMachine::on_applied(Stream& stream, const Update& update, Time now) {
   log_.on_applied(stream);
+  if (update.header.early()) {
+    log_.hasten();
+  }
   proof_.on_applied(stream, update, now);
   if (sees_) {
     sees_(update);

@@ -9,6 +9,9 @@
 namespace tallycast {
 namespace {
 
+/// Two beats of a rollup's trains. After that, a digest would wait for the next in vain.
+constexpr Duration kPagesExpected = std::chrono::milliseconds(13);
+
 /// A leaf is near the replicas whose home it is. Any other port is behind a link whose bandwidth counts.
 bool is_far(const Context& context, NodeId port) {
   return role_of(context.self) == Role::kSwitch || role_of(port) != Role::kReplica ||
@@ -120,6 +123,7 @@ void Multicast::send_gathered(const Audience& audience, Members& members) {
 Time Multicast::send(std::span<const Departure> batch, Time now) {
   regroup();
   bool pages_leave = false;
+  const bool expects_pages = now - pages_left_at_ < kPagesExpected;
   for (auto& [audience, members] : audiences_) {
     for (const Departure& departure : batch) {
       if (!audience.subscription.takes(departure.group) || (departure.is_imported && !audience.takes_imports)) {
@@ -127,7 +131,8 @@ Time Multicast::send(std::span<const Departure> batch, Time now) {
       }
       if (audience.gathers) {
         Writer(members.gathered).append(departure.frame);
-        members.due = std::min(members.due, now + patience_);
+        const bool waits = expects_pages || audience.traffic_class == TrafficClass::kBulk;
+        members.due = std::min(members.due, waits ? now + patience_ : now);
       } else {
         chosen_.push_back(departure.frame);
       }
@@ -136,6 +141,7 @@ Time Multicast::send(std::span<const Departure> batch, Time now) {
         pages_leave || (audience.traffic_class == TrafficClass::kBulk && (!chosen_.empty() || now >= members.due));
     send_chosen(audience, members);
   }
+  pages_left_at_ = pages_leave ? now : pages_left_at_;
   Time next = kNever;
   for (auto& [audience, members] : audiences_) {
     if (pages_leave || now >= members.due) {

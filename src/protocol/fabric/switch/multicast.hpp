@@ -81,6 +81,7 @@ class Multicast {
 
   Context* context_;
   Duration patience_;
+  Time pages_left_at_ = kLongAgo;
   /// By node id.
   std::vector<Port> ports_;
   /// In the order of sending.
