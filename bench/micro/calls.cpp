@@ -181,7 +181,8 @@ class Rig {
     };
     const auto both = [&, keys = variable()] {
       const std::string local = small_reads([&](std::span<const Key> one) { return keys.read_local(one); });
-      return fmt::format("local {} read {}", local, small_reads([&](std::span<const Key> one) { return keys.read(one); }));
+      return fmt::format("local {} read {}", local,
+                         small_reads([&](std::span<const Key> one) { return keys.read(one); }));
     };
     const std::string merging = both();
     const std::jthread reading([this](const std::stop_token& stop) {
@@ -292,6 +293,7 @@ class Rig {
     };
     {
       std::vector<std::jthread> threads;
+      threads.reserve(adders_.size());
       for (const std::size_t each = keys.size() / kAddingThreads; Adder* const adder : adders_) {
         threads.emplace_back(work, std::ref(*adder), std::span(keys).subspan(threads.size() * each, each));
       }

@@ -12,7 +12,9 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python"))
 import tallycast  # noqa: E402
@@ -30,7 +32,7 @@ replica = [{{address = "{host}:7520", http = "{host}:7520", takes = "{takes}"}}]
 WITNESS = '[[witness]]\naddress = "{host}:751{id}"\ndata_dir = "witness-{id}"\n'
 
 
-def insist(call, *arguments):
+def insist(call: Callable[..., Any], *arguments: object) -> Any:
     for _ in range(3000):
         try:
             return call(*arguments)
@@ -39,7 +41,9 @@ def insist(call, *arguments):
     raise TimeoutError(call)
 
 
-def times_ms(count, most_pause_s, call, check=lambda _: True):
+def times_ms(
+    count: int, most_pause_s: float, call: Callable[[], Any], check: Callable[[Any], bool] = lambda _: True
+) -> str:
     """The median and the worst."""
     times = []
     for _ in range(count):
@@ -52,7 +56,7 @@ def times_ms(count, most_pause_s, call, check=lambda _: True):
     return f"{statistics.median(times):.{2 if count > 3 else 0}f}/{max(times):.0f}"
 
 
-def measure(program, host, token):
+def measure(program: str, host: str, token: str) -> str:
     url = f"http://{host}:7520"
     variable = tallycast.Client(url, token).variable("keys")
     counts = {key: (random.randrange(10**9), random.randrange(10**6)) for key in range(MILLION)}
@@ -60,33 +64,33 @@ def measure(program, host, token):
         insist(variable.publish, {key: counts[key] for key in range(first, first + 10_000)})
     time.sleep(1)
 
-    def in_python(keys):
+    def in_python(keys: Sequence[int]) -> Any:
         try:
             return variable.read(keys).totals
         except tallycast.Error:
-            totals = {}
+            totals: dict[int, tuple[int, int]] = {}
             for at in range(0, len(keys), PART):
                 totals |= insist(variable.read, keys[at : at + PART]).totals
             return totals
 
-    def command(*words):
+    def command(*words: str) -> bytes:
         environment = os.environ | {"TALLYCAST_URL": url, "TALLYCAST_TOKEN": token}
         return subprocess.run([program, "variables", *words], env=environment, capture_output=True).stdout
 
-    def by_command():
+    def by_command() -> bytes:
         parts = (f"{at}-{min(at + PART, MILLION) - 1}" for at in range(0, MILLION, PART))
         return command("read", "keys", f"0-{MILLION - 1}") or b"".join(command("read", "keys", part) for part in parts)
 
-    def is_printed(text):
+    def is_printed(text: bytes) -> bool:
         words = text.split()
         return list(zip(map(int, words[1::4]), map(int, words[2::4]), strict=True)) == list(counts.values())
 
     connection = http.client.HTTPConnection(host, 7520)
 
-    def over_http(path, body=None):
+    def over_http(path: str, body: str | None = None) -> bool:
         connection.request("POST" if body else "GET", path, body, {"Authorization": f"Bearer {token}"})
         answer = connection.getresponse()
-        return answer.read() and answer.status == 200
+        return bool(answer.read()) and answer.status == 200
 
     one = f'{{"counts": [{{"key": {MILLION}, "bytes": 64, "packets": 1}}]}}'
     figures = {
@@ -94,23 +98,23 @@ def measure(program, host, token):
         "Python": times_ms(50, 0.01, lambda: variable.publish({MILLION: (64, 1)})),
         "command": times_ms(10, 0.01, lambda: command("publish", "keys", f"{MILLION}:64:1")),
         "1 key: HTTP": times_ms(100, 0, lambda: over_http("/v1/totals?variable=keys&keys=7"), bool),
-        "Python ": times_ms(100, 0, lambda: in_python([7]), lambda totals: totals == {7: counts[7]}),
-        "a million: Python": times_ms(2, 0.4, lambda: in_python(range(MILLION)), lambda totals: totals == counts),
+        "Python ": times_ms(100, 0, lambda: in_python([7]), lambda totals: bool(totals == {7: counts[7]})),
+        "a million: Python": times_ms(2, 0.4, lambda: in_python(range(MILLION)), lambda totals: bool(totals == counts)),
         "command ": times_ms(2, 0.4, by_command, is_printed),
     }
     assert in_python([MILLION]) == {MILLION: (64 * 110, 110)}
     return ", ".join(f"{name.strip()} {figure}" for name, figure in figures.items())
 
 
-def run(program, takes, folder):
+def run(program: str, takes: str, folder: Path) -> None:
     host, file = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}.1", folder / "cluster.toml"
     file.write_text(
         CLUSTER.format(host=host, takes=takes) + "".join(WITNESS.format(host=host, id=id) for id in range(3))
     )
     (folder / "cluster.key").write_text(secrets.token_hex(32))
-    argv = [program, "tokens", "add", "app", "--role", "publish", "--cluster", file]
+    argv = [program, "tokens", "add", "app", "--role", "publish", "--cluster", str(file)]
     token = subprocess.check_output(argv, stderr=subprocess.DEVNULL)
-    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    quiet: dict[str, Any] = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
     nodes = [
         subprocess.Popen([program, role, "--cluster", file, "--id", str(id)], **quiet)
         for role, id in [("replica", 0), ("aggregator", 0), ("switch", 0), *(("witness", id) for id in range(3))]

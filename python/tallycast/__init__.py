@@ -6,7 +6,7 @@ import operator
 import select
 import ssl
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import repeat
 from typing import Any, NamedTuple
@@ -183,5 +183,6 @@ def _list_of(keys: Iterable[int]) -> tuple[Iterable[int], str]:
 def _reading_of(keys: Iterable[int], answer: Any) -> Reading:
     # Counts() would run Python code for each key, and the garbage collector would search a growing dict many times.
     pairs = zip(answer["totals"]["bytes"], answer["totals"]["packets"], strict=True)
-    counts = list(map(tuple.__new__, repeat(Counts), pairs))
+    make: Callable[..., Counts] = tuple.__new__
+    counts = list(map(make, repeat(Counts), pairs))
     return Reading(dict(zip(keys, counts, strict=True)), answer["fresh"], answer["age_ms"])

@@ -320,6 +320,13 @@ class HttpServer::Daemon {
     return std::nullopt;
   }
 
+  void admit_long_body(Exchange& call, std::string_view path, std::size_t length) {
+    if (path == kReadPath && length > kMaxBodyBytes) {
+      call.most_body_bytes = std::min(length, kMostReadBodyBytes);
+      call.refusal = take_room(call, call.most_body_bytes);
+    }
+  }
+
   std::unique_ptr<Exchange> begin(MHD_Connection* connection, std::string_view path, std::string_view method) {
     count(+1);
     MHD_set_connection_option(connection, MHD_CONNECTION_OPTION_TIMEOUT, kIdleSeconds);
@@ -362,10 +369,7 @@ class HttpServer::Daemon {
       call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
       call->credentials = needs_token && !call->signature ? std::string(credentials) : "";
       call->role = role_for(path, call->route->method);
-      if (const std::size_t length = declared_length(connection); path == kReadPath && length > kMaxBodyBytes) {
-        call->most_body_bytes = std::min(length, kMostReadBodyBytes);
-        call->refusal = take_room(*call, call->most_body_bytes);
-      }
+      admit_long_body(*call, path, declared_length(connection));
     }
     return call;
   }

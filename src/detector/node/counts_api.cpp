@@ -265,7 +265,7 @@ Response CountsApi::totals_by_key(std::string_view name, const Request& request,
     throw HttpError(http_status::kMalformed, fmt::format("follow up to {} keys", kMaxReadKeys));
   }
   const absl::Cleanup end_long = [&] { reading_long_ -= is_long; };
-  if ((reading_long_ += is_long) > kMostLongReads && is_long != 0) {
+  if (reading_long_.fetch_add(is_long) >= kMostLongReads && is_long != 0) {
     throw HttpError(http_status::kUnavailable,
                     fmt::format("{} reads of over {} keys are already under way", kMostLongReads, kMaxReadKeys));
   }
