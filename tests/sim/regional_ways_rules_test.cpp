@@ -47,6 +47,9 @@ class ThreeRegions : public Simulation {
     const auto is_ready = [this](NodeId node) { return hosts.process(node).status().ready; };
     ASSERT_TRUE(run_until([&] { return std::ranges::all_of(hosts.nodes(Role::kReplica), is_ready); }, 10s));
   }
+  static Duration reach_of(NodeId node) {
+    return role_of(node) == Role::kReplica ? kReach * (index_of(node) % 3) / 2 : Duration{};
+  }
   [[nodiscard]] RegionId region_of(NodeId node) const { return places_.region_of(node); }
   [[nodiscard]] std::vector<NodeId> nodes(RegionId region, Role role) const {
     std::vector<NodeId> found = hosts.nodes(role);
@@ -123,9 +126,6 @@ class ThreeRegions : public Simulation {
   Duration lengthened{};
 
  private:
-  static Duration reach_of(NodeId node) {
-    return role_of(node) == Role::kReplica ? kReach * (index_of(node) % 3) / 2 : Duration{};
-  }
   static Plan plan_for(const std::function<void(Cluster&)>& change) {
     Plan plan = with_sums(small_plan(3 * kInRegion), 3);
     plan.seed = RegionalWaysRules::GetParam();
@@ -394,6 +394,37 @@ TEST_P(RegionalWaysRules, AHostsClockThatBothSwitchesContradictIsNotBelieved) {
     sim.require_flags(sim.attack(kHome), kHome, sim.prompt(kHome, kHome));
     EXPECT_TRUE(sim.says(node, "contradict"));
   }
+}
+
+// A daemon's bound is half of the round trip to its time server, however good the clock is.
+TEST_P(RegionalWaysRules, ATimeServerAtEachCoreIsEnoughForItsFarthestIngress) {
+  ThreeRegions sim;
+  for (const NodeId node : sim.hosts.nodes()) {
+    sim.world.host_clocks.of(node) = {true, sim.world.dice.between(-100us, 100us), 200us + ThreeRegions::reach_of(node)};
+  }
+  sim.run_for(2s);
+  sim.require_flags(sim.attack(kHome), kFar, sim.prompt(kHome, kFar));
+  sim.move_a_crowd_between(kOutpost, sim.nodes(kFar, Role::kReplica).back());
+}
+
+TEST_P(RegionalWaysRules, ATimeServerAcrossTheOceanHidesNoFloodOfTwiceTheLimit) {
+  ThreeRegions sim;
+  for (const NodeId node : sim.hosts.nodes()) {
+    const RegionId region = sim.region_of(node);
+    sim.world.host_clocks.of(node) = {true, (region - 1) * 2900us, 5ms + (region * 44ms) + ThreeRegions::reach_of(node)};
+  }
+  sim.run_for(2s);
+  sim.require_flags(sim.attack(sim.nodes(kFar, Role::kReplica), 2, 50ms), kFar, sim.prompt(kFar, kFar));
+  sim.require_flags(sim.attack(sim.hosts.nodes(Role::kReplica), 2, 50ms), kHome, sim.prompt(kFar, kHome));
+  sim.move_a_crowd_between(kOutpost, sim.nodes(kFar, Role::kReplica).back());
+}
+
+TEST_P(RegionalWaysRules, AClockThatIsAsWrongAsItsDaemonAllowsIsGivenUpWhereRoundTripsShowThat) {
+  ThreeRegions sim;
+  sim.world.host_clocks.of(kR0) = {true, 20ms, 44ms};
+  sim.run_for(500ms);
+  sim.move_a_crowd_between(kR0, kR1);
+  EXPECT_TRUE(sim.says(kR0, "contradict"));
 }
 
 TEST_P(RegionalWaysRules, ASwitchesWrongClockMisleadsNobody) {

@@ -22,3 +22,6 @@ mutant(returned_core_covers ACoreThatHasJustReturnedHidesNoFloodThatALostStandIn
        "now - contact.failed > timers::kTooOld" "true")
 mutant(sums_have_one_keeper ARegionThatKeptItsOwnTimeDuringACutRaisesNoFalseFlagAsThatHeals P8 fast/meter/meter.cpp
        "exchange_->is_apart(*frame, arrival.now)" "false")
+mutant(only_daemons_bound ATimeServerAtEachCoreIsEnoughForItsFarthestIngress P8 fast/lane/node_time.cpp "host.error = error;" "")
+mutant(far_server_is_blind ATimeServerAcrossTheOceanHidesNoFloodOfTwiceTheLimit P8 fast/signal/common_clock.cpp
+       "std::min(host.error, kAssumedHostError)" "host.error")

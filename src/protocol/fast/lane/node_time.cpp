@@ -103,13 +103,18 @@ void NodeTime::read_host(Time now) {
   if (context_->places.regions() == 1) {
     return;
   }
-  const HostClock host = context_->host_clock();
+  HostClock host = context_->host_clock();
+  Duration error = host.error;
   std::array<std::size_t, 2> verdicts{};
   for (const FastSource& source : switches_) {
     if (const std::optional<bool> verdict = source.answers(now) ? source.clock.bears_out(host, now) : std::nullopt) {
       ++verdicts.at(*verdict ? 1 : 0);
+      if (context_->places.same_region(source.node, context_->self)) {
+        error = std::min(error, source.clock.error_of(host, now));
+      }
     }
   }
+  host.error = error;
   // One switch against one host proves nothing, and the silence of the switches does not put a clock right.
   is_host_wrong_ = verdicts[1] == 0 && (is_host_wrong_ || verdicts[0] >= 2);
   is_host_wrong_ ? clock_.disown_host() : clock_.read_host(host, now);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/base/fast_timers.hpp"
+#include "protocol/fast/signal/peer_clock.hpp"
 #include "protocol/fast/signal/signal.hpp"
 
 namespace tallycast {
@@ -58,13 +59,14 @@ void CommonClock::read_host(const HostClock& host, Time now) {
   const Duration wall = std::max(now.time_since_epoch() + host.offset, Duration{});
   const Duration period = kLongestEra - kEraStart;
   const Time time(kEraStart + (wall % period));
+  const Duration error = std::min(host.error, kAssumedHostError);
   const Reckoning read{.term = 1,
                        .era = static_cast<std::uint32_t>(wall / period),
                        .keeper = Reckoning::kHosts,
                        .vouched = time,
-                       .line = {.at = now, .offset = time - now, .error = host.error, .doubt = kMostDrift}};
+                       .line = {.at = now, .offset = time - now, .error = error, .doubt = kMostDrift}};
   const Reckoning last = reckoning(now);
-  if (host.error <= kMostClockError || follows_host() || read.rank() != last.rank() || host.error < last.line.error) {
+  if (error <= kMostClockError || follows_host() || read.rank() != last.rank() || error < last.line.error) {
     held_ = read;
     source_ = kOwnHost;
   }

@@ -78,8 +78,17 @@ std::optional<bool> PeerClock::bears_out(const HostClock& own, Time now) const {
     return std::nullopt;
   }
   const ClockLine measured = line_of(best_, now);
-  const Duration allowed = measured.error + measured.span + own.error + host_.error + (2 * kAssumed);
-  return std::chrono::abs(own.offset - host_.offset - measured.offset) <= allowed;
+  const Duration stated = std::min(own.error, kAssumedHostError) + std::min(host_.error, kAssumedHostError);
+  return std::chrono::abs(own.offset - host_.offset - measured.offset) <=
+         measured.error + measured.span + stated + (2 * kAssumed);
+}
+
+Duration PeerClock::error_of(const HostClock& own, Time now) const {
+  if (!is_usable(own) || !is_usable(host_)) {
+    return Duration::max();
+  }
+  const ClockLine measured = line_of(best_, now);
+  return host_.error + measured.error + std::chrono::abs(own.offset - host_.offset - measured.offset);
 }
 
 ClockLine PeerClock::line(Time now) const {

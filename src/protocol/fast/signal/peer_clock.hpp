@@ -9,6 +9,10 @@
 
 namespace tallycast {
 
+/// A daemon's bound on its error is half of the round trip to its time server, which is far more than a clock is off.
+/// With regions, a synchronised host is assumed to be within this much. Meters allow for that in full.
+inline constexpr Duration kAssumedHostError = std::chrono::milliseconds(3);
+
 /// A switch reads its clock halfway between a Hello and its Welcome, unless the path is lopsided. No round trip can
 /// show that, so the two hosts' clocks decide where they are synchronised and the round trip allows it.
 class PeerClock {
@@ -22,6 +26,9 @@ class PeerClock {
   [[nodiscard]] ClockLine line(Time now) const;
   /// Whether the round trips allow both hosts' clocks to be right. Empty unless both are synchronised.
   [[nodiscard]] std::optional<bool> bears_out(const HostClock& own, Time now) const;
+  /// The error of `own`, if the switch's host is as good as it says and the path is not lopsided. Where the path is, a
+  /// good clock disagrees with the round trip, and this is large.
+  [[nodiscard]] Duration error_of(const HostClock& own, Time now) const;
   /// The quickest of late, without the wait in the switch's socket.
   [[nodiscard]] Duration round_trip() const { return 2 * std::min(quickest_[0].half, quickest_[1].half); }
   /// How much longer the last round trip took than the quickest.
