@@ -400,7 +400,8 @@ TEST_P(RegionalWaysRules, AHostsClockThatBothSwitchesContradictIsNotBelieved) {
 TEST_P(RegionalWaysRules, ATimeServerAtEachCoreIsEnoughForItsFarthestIngress) {
   ThreeRegions sim;
   for (const NodeId node : sim.hosts.nodes()) {
-    sim.world.host_clocks.of(node) = {true, sim.world.dice.between(-100us, 100us), 200us + ThreeRegions::reach_of(node)};
+    sim.world.host_clocks.of(node) = {true, sim.world.dice.between(-100us, 100us),
+                                      200us + ThreeRegions::reach_of(node)};
   }
   sim.run_for(2s);
   sim.require_flags(sim.attack(kHome), kFar, sim.prompt(kHome, kFar));
@@ -411,7 +412,8 @@ TEST_P(RegionalWaysRules, ATimeServerAcrossTheOceanHidesNoFloodOfTwiceTheLimit) 
   ThreeRegions sim;
   for (const NodeId node : sim.hosts.nodes()) {
     const RegionId region = sim.region_of(node);
-    sim.world.host_clocks.of(node) = {true, (region - 1) * 2900us, 5ms + (region * 44ms) + ThreeRegions::reach_of(node)};
+    sim.world.host_clocks.of(node) = {true, (region - 1) * 2900us,
+                                      5ms + (region * 44ms) + ThreeRegions::reach_of(node)};
   }
   sim.run_for(2s);
   sim.require_flags(sim.attack(sim.nodes(kFar, Role::kReplica), 2, 50ms), kFar, sim.prompt(kFar, kFar));

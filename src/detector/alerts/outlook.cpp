@@ -136,7 +136,8 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
     const double windows = std::ceil(1.0 * (kShortestFlood + kRateBin + (2 * health.clock_error)) / kPromisedWindow);
     status.weaken("clock_error",
                   fmt::format("The clocks of {} may be wrong by over 1 ms, so floods that enter there in small parts "
-                              "may be missed. Check their links and their load, and synchronise them with a time server near their switches.",
+                              "may be missed. Check their links and their load, and synchronise them with a time "
+                              "server near their switches.",
                               describe(health.unsure, name)),
                   excess(rules, sure * windows * kPromisedWindow / kShortestFlood * health.clock_error / 1ms));
   }
