@@ -29,7 +29,7 @@ TALLYCAST_CLONES void spread_over_spans(const Slice& slice, const float* units, 
   for (std::size_t index = 0, size = slice.size(); index < size; ++index) {
     const DatedCounts record(load<DatedCounts::kBytes>(records + (index * DatedCounts::kBytes)));
     const bool is_light = units[index] > 0 && units[index] < kFullSpan;
-    const std::uint32_t all = static_cast<std::uint32_t>(static_cast<int>(is_light ? units[index] + 1 : 0));
+    const auto all = static_cast<std::uint32_t>(static_cast<int>(is_light ? units[index] + 1 : 0));
     // Rounded up, as parts of 63.
     const auto part = [all](std::uint32_t parts) { return ((all * parts) + DatedCounts::kParts - 1) * 16'645 >> 20U; };
     const std::uint32_t early = part(record.first()) | (part(record.first_two()) << 8U) | (all << 16U) | (all << 24U);
