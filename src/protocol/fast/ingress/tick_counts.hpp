@@ -52,6 +52,16 @@ class TickCounts {
     /// At unknown moments in several bins.
     std::span<const std::pair<Bins, Amount>> across_bins;
   };
+  /// What one key had in the three bins of a slice: in the first, in the first two, and in all.
+  struct InSlice {
+    static constexpr std::uint32_t kNoSlice = UINT32_MAX;
+
+    /// The slice's last bin.
+    std::uint32_t newest = kNoSlice;
+    Amount first;
+    Amount first_two;
+    Amount all;
+  };
   /// How well the tick's counts are dated.
   struct Dating {
     /// The longest interval that lies across bins, and the number of different Bins that such intervals have.
@@ -96,11 +106,13 @@ class TickCounts {
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
   std::span<const Entry> finish(const BinGrid& grid);
-  /// The bins of the nth of those, if it is one small add, and otherwise none. It is far cheaper than split().
+  /// The bins of the nth of those, if it is one add, and otherwise none. It is far cheaper than split().
   [[nodiscard]] Bins bins_if_lone(std::size_t nth) const {
-    const std::uint32_t run = adds_.lone_tag(nth);
-    return run == AddWords::kNoTag ? Bins{} : runs_[run].bins;
+    const std::span words = adds_.of_sum(nth);
+    return words.size() == 1 ? runs_[adds_.open(words.front()).tag].bins : Bins{};
   }
+  /// What the nth had, if one slice can hold it all. This too is far cheaper than split().
+  void put_in_slice(std::size_t nth, InSlice& in) const;
   /// What the nth had. It is valid until the next call.
   Split split(std::size_t nth);
   [[nodiscard]] const Dating& dating() const { return dating_; }
@@ -118,6 +130,8 @@ class TickCounts {
     Lanes lanes = Lanes::kBoth;
     /// Those that hold all of the period. None if it is in no rate.
     Bins bins;
+    /// The bit for its one bin. It has all bits unless that is one of the newest 32.
+    std::uint32_t bit = 0;
     /// Of the variable's own keys, the light ones included.
     Counts total;
   };
