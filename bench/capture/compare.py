@@ -19,6 +19,7 @@ import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
+from typing import Any
 
 BUILD = Path(__file__).resolve().parents[2] / "build/release"
 QUEUES = 4
@@ -58,7 +59,7 @@ disable_usage_report = on
 Counted = Callable[[], int] | None
 
 
-def port(name: str) -> dict:
+def port(name: str) -> Any:
     return json.loads(subprocess.check_output(["ip", "-j", "-s", "-d", "link", "show", name]))[0]
 
 
@@ -80,7 +81,8 @@ def running(*command: object) -> Iterator[None]:
 
 
 @contextmanager
-def replica(program: Path, way: str, folder: Path) -> Iterator[Counted]:
+def replica(options: argparse.Namespace, way: str, folder: Path) -> Iterator[Counted]:
+    program, tool = options.tallycast, options.tool
     file = folder / "cluster/cluster.toml"
 
     def succeeds(command: str) -> bool:
@@ -97,7 +99,8 @@ def replica(program: Path, way: str, folder: Path) -> Iterator[Counted]:
         choice = "" if way == "auto" else f'capture = "{way}"\n'
         file.write_text(f'{file.read_text()}\n[[input]]\ninterface = "in"\n{choice}')
         wait_for(lambda: succeeds("apply"))
-        wait_for(lambda: port("in")["promiscuity"])
+        wait_for(lambda: subprocess.check_output([tool, "flood", "out", "0.001"]) and counted())
+        time.sleep(0.2)
         if way == "xdp" and "xdp" not in port("in"):
             sys.exit("error: the replica has no XDP")
         yield counted
@@ -116,13 +119,14 @@ def forwarded(options: argparse.Namespace, cores: list[int], capture: AbstractCo
     """Packets a second."""
     with capture as counted:
         before = port("sink")["stats64"]["rx"]["packets"]
+        earlier = counted() if counted else 0
         flood = [options.tool, "flood", "out", str(options.seconds)]
         senders = [subprocess.Popen(["taskset", "-c", str(core), *flood], stdout=subprocess.PIPE) for core in cores]
         sent = sum(int(sender.communicate()[0]) for sender in senders)
         time.sleep(0.2)
-        if counted and counted() != sent:
-            print(f"{counted()} of {sent} packets were counted")
-        return (port("sink")["stats64"]["rx"]["packets"] - before) / options.seconds
+        if counted and counted() - earlier != sent:
+            print(f"{counted() - earlier} of {sent} packets were counted")
+        return float((port("sink")["stats64"]["rx"]["packets"] - before) / options.seconds)
 
 
 def compare(options: argparse.Namespace) -> None:
@@ -136,7 +140,7 @@ def compare(options: argparse.Namespace) -> None:
             with tempfile.TemporaryDirectory() as temporary:
                 (folder := Path(temporary)).joinpath("prefixes.txt").write_text(PREFIX + "\n")
                 capture = {"none": nullcontext(), "fastnetmon": fastnetmon(folder)}.get(name)
-                own.append(forwarded(options, cores[:QUEUES], capture or replica(options.tallycast, name, folder)))
+                own.append(forwarded(options, cores[:QUEUES], capture or replica(options, name, folder)))
     for name, own in rates.items():
         lost = 100 * (1 - statistics.median(own) / statistics.median(rates["none"]))
         print(f"{name}: {lost:.1f}% lost; million a second:", *(f"{rate / 1e6:.2f}" for rate in own))

@@ -1,7 +1,6 @@
-# Writes the bytes of program.o as a C++ array.
+# Writes the bytes of program.o as the source for object.hpp.
 file(READ program.o digits HEX)
-string(LENGTH ${digits} length)
-math(EXPR size "${length} / 2")
 string(REGEX REPLACE "(..)" "0x\\1," bytes ${digits})
-file(WRITE kernel_object.hpp "#pragma once\n#include <array>\nnamespace tallycast::ingest::kernel {\n"
-           "alignas(8) inline constexpr std::array<unsigned char, ${size}> kObject{${bytes}};\n}\n")
+file(WRITE object.cpp "#include \"detector/kernel/object.hpp\"\n"
+           "std::span<const unsigned char> tallycast::ingest::kernel::object() {\n"
+           "  alignas(8) static const unsigned char bytes[]{${bytes}};\n  return bytes;\n}\n")

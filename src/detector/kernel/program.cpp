@@ -10,9 +10,13 @@ namespace tallycast::ingest::kernel {
 
 extern "C" {
 
+/// libbpf reads a map's type from the length of an array.
+struct MapType {
+  int length[BPF_MAP_TYPE_ARRAY];
+};
 /// The replica makes the maps, and puts them in the place of these.
 struct Map {
-  int (*type)[BPF_MAP_TYPE_ARRAY];
+  decltype(MapType::length)* type;
 };
 [[gnu::section(".maps")]] Map control;
 [[gnu::section(".maps")]] Map lanes;

@@ -9,11 +9,11 @@
 #include <xdp/libxdp.h>
 
 #include <algorithm>
-#include <kernel_object.hpp>
 #include <mutex>
 #include <string_view>
 #include <vector>
 
+#include "detector/kernel/object.hpp"
 #include "runtime/os/descriptor.hpp"
 
 namespace tallycast::ingest {
@@ -39,8 +39,8 @@ void silence_libraries() {
 }
 
 /// Only that program of it will be loaded.
-BpfObject open_object(std::string_view name, const KernelHook::Maps& maps) {
-  BpfObject object(bpf_object__open_mem(kernel::kObject.data(), kernel::kObject.size(), nullptr));
+BpfObject open_object(std::string_view name, const KernelMaps& maps) {
+  BpfObject object(bpf_object__open_mem(kernel::object().data(), kernel::object().size(), nullptr));
   checked_bpf(object ? 0 : -errno, "its program cannot be read");
   for (const char* one : {kXdpProgram, kTcProgram}) {
     bpf_program__set_autoload(bpf_object__find_program_by_name(object.get(), one), one == name);
@@ -238,7 +238,7 @@ int checked_bpf(int result, const std::string& what) {
   return result;
 }
 
-std::unique_ptr<KernelHook> KernelHook::attach(Hook hook, std::uint32_t index, const Maps& maps) {
+std::unique_ptr<KernelHook> attach_program(Hook hook, std::uint32_t index, const KernelMaps& maps) {
   silence_libraries();
   if (hook == Hook::kXdp) {
     return std::make_unique<XdpHook>(index, open_object(kXdpProgram, maps));

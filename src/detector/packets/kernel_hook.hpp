@@ -20,12 +20,6 @@ enum class Hook : std::uint8_t {
 /// process. What a killed process has left elsewhere drops nothing, and the next one removes it.
 class KernelHook {
  public:
-  /// By name.
-  using Maps = std::map<std::string, int>;
-
-  /// Throws Error with the cause, as the end of a sentence.
-  static std::unique_ptr<KernelHook> attach(Hook hook, std::uint32_t index, const Maps& maps);
-
   KernelHook() = default;
   KernelHook(const KernelHook&) = delete;
   KernelHook& operator=(const KernelHook&) = delete;
@@ -36,6 +30,12 @@ class KernelHook {
   /// False once somebody has removed it.
   [[nodiscard]] virtual bool is_attached() const = 0;
 };
+
+/// Descriptors, by the program's names for them.
+using KernelMaps = std::map<std::string, int>;
+
+/// Throws Error with the cause, as the end of a sentence.
+std::unique_ptr<KernelHook> attach_program(Hook hook, std::uint32_t index, const KernelMaps& maps);
 
 /// libbpf refuses options whose padding is not zero.
 void clear_options(auto& options) {

@@ -112,12 +112,12 @@ RecordBuffers::RecordBuffers(std::uint32_t index, Tunnel tunnel, Hook hook)
   if (hook == Hook::kXdp) {
     watch({18, 6});  // Only after XDP does the kernel take a VLAN's tag off.
   }
-  hook_ = KernelHook::attach(hook, index,
-                             {{"control", control_.map.fd()},
-                              {"lanes", lanes_.map.fd()},
-                              {"blocks", blocks_.map.fd()},
-                              {"tables", tables_.map.fd()},
-                              {"bell", bell_.fd()}});
+  hook_ = attach_program(hook, index,
+                         {{"control", control_.map.fd()},
+                          {"lanes", lanes_.map.fd()},
+                          {"blocks", blocks_.map.fd()},
+                          {"tables", tables_.map.fd()},
+                          {"bell", bell_.fd()}});
 }
 
 void RecordBuffers::give_back(std::uint32_t block) {

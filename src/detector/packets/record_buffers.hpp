@@ -17,7 +17,7 @@ namespace tallycast::ingest {
 
 class RecordBuffers final : public Tap {
  public:
-  /// For an interface with Ethernet's headers. Throws Error as KernelHook does.
+  /// For an interface with Ethernet's headers. Throws Error as attach_program() does.
   RecordBuffers(std::uint32_t index, Tunnel tunnel, Hook hook);
 
   void begin_pass() override;

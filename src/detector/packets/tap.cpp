@@ -18,7 +18,9 @@ namespace tallycast::ingest {
 
 TappedPort::TappedPort(std::string name, std::uint32_t index)
     : name_(std::move(name)), index_(index), socket_(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)) {
-  require(socket() >= 0, errno == EPERM ? "it needs the capability CAP_NET_RAW" : "");
+  if (socket() < 0) {
+    refuse(errno == EPERM ? "it needs the capability CAP_NET_RAW" : "");
+  }
   ifreq device{};
   require(::if_indextoname(index, device.ifr_name) != nullptr, "No such device exists");
   require(::ioctl(socket(), SIOCGIFFLAGS, &device) == 0);
@@ -31,11 +33,9 @@ TappedPort::TappedPort(std::string name, std::uint32_t index)
           ::bind(socket(), reinterpret_cast<const sockaddr*>(&port), sizeof port) == 0);
 }
 
-void TappedPort::require(bool holds, std::string_view cause) const {
-  if (!holds) {
-    const std::string reason = cause.empty() ? last_system_error() : std::string(cause);
-    throw Error(fmt::format("cannot capture on the interface {}: {}", quote(name_), reason));
-  }
+void TappedPort::refuse(std::string_view cause) const {
+  const std::string reason = cause.empty() ? last_system_error() : std::string(cause);
+  throw Error(fmt::format("cannot capture on the interface {}: {}", quote(name_), reason));
 }
 
 bool TappedPort::is_gone() const {

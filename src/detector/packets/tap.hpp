@@ -19,7 +19,11 @@ class TappedPort {
   TappedPort(std::string name, std::uint32_t index);
 
   /// Throws Error unless it holds. With no cause given, errno has it.
-  void require(bool holds, std::string_view cause = {}) const;
+  void require(bool holds, std::string_view cause = {}) const {
+    if (!holds) {
+      refuse(cause);
+    }
+  }
   /// Asks the kernel whether the interface has been deleted.
   [[nodiscard]] bool is_gone() const;
   /// Those in which it receives. One if its driver does not say.
@@ -29,6 +33,8 @@ class TappedPort {
   [[nodiscard]] int socket() const { return socket_.fd(); }
 
  private:
+  [[noreturn]] void refuse(std::string_view cause) const;
+
   std::string name_;
   std::uint32_t index_;
   Descriptor socket_;

@@ -1,0 +1,11 @@
+// program.cpp as it was compiled for the kernel.
+#pragma once
+
+#include <span>
+
+namespace tallycast::ingest::kernel {
+
+/// An ELF file.
+std::span<const unsigned char> object();
+
+}  // namespace tallycast::ingest::kernel
