@@ -104,7 +104,10 @@ Membership::Membership(std::size_t touched_bytes) {
       ::mmap(nullptr, kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapped != MAP_FAILED) {
     region = static_cast<std::byte*>(mapped);
-    ::madvise(region + std::min(region_used.load(), kRegionBytes - touched_bytes), touched_bytes, MADV_POPULATE_WRITE);
+    std::byte* const next = region + std::min(region_used.load(), kRegionBytes - touched_bytes);
+    // Each size of block has a chunk of its own, so a tick's few blocks would lie on as many small pages.
+    ::madvise(next, touched_bytes, MADV_HUGEPAGE);
+    ::madvise(next, touched_bytes, MADV_POPULATE_WRITE);
     has_joined = true;
   }
 }
