@@ -54,10 +54,13 @@ void Impairer::throttle(double datagrams_per_s) {
 
 Time Impairer::release(Time now, absl::FunctionRef<void(const Delivery&)> deliver, std::size_t reader) {
   Time next = kNever;
-  for (Parcels::node_type node; readers_.at(reader).parcels > 0 && pop(node, now, reader, next);) {
-    const Parcel& parcel = node.mapped();
-    if (!parcel.train.bytes.empty()) {
-      deliver(Delivery{parcel.from, parcel.train.bytes, parcel.train.segment, now - node.key()});
+  for (Parcels::node_type node; readers_.at(reader).parcels > 0;) {
+    const std::optional<Delivery> due = pop(node, now, reader, next);
+    if (!due) {
+      break;
+    }
+    if (!due->bytes.empty()) {
+      deliver(*due);
     }
   }
   return next;
@@ -98,10 +101,25 @@ bool Impairer::loses(Link& link) {
   return link.losing;
 }
 
-Buffer& Impairer::post(Time due, NodeId from, Bytes train, std::size_t segment, std::size_t reader) {
+Impairer::Parcel& Impairer::post(Time due, NodeId from, Bytes train, std::size_t segment, std::size_t reader) {
   ++readers_.at(reader).parcels;
   Parcels& parcels = throttled_ ? arriving_ : readers_.at(reader).due;
-  return parcels.emplace(due, Parcel{from, reader, {{train.begin(), train.end()}, segment}})->second.train.bytes;
+  return parcels.emplace(due, Parcel{from, reader, {{train.begin(), train.end()}, segment}})->second;
+}
+
+void Impairer::post_jittered(NodeId from, std::size_t reader) {
+  if (jittered_.empty()) {
+    return;
+  }
+  std::ranges::sort(jittered_, {}, &std::pair<Time, Bytes>::first);
+  Parcel& parcel = post(jittered_.front().first, from, {}, jittered_.front().second.size(), reader);
+  parcel.train.bytes.reserve(jittered_.size() * parcel.train.segment);
+  parcel.dues.reserve(jittered_.size());
+  for (const auto& [due, datagram] : jittered_) {
+    parcel.train.bytes.insert(parcel.train.bytes.end(), datagram.begin(), datagram.end());
+    parcel.dues.push_back(due);
+  }
+  jittered_.clear();
 }
 
 std::optional<Delivery> Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
@@ -135,18 +153,21 @@ std::optional<Delivery> Impairer::take(const Delivery& delivery, Time now, std::
     }
     if (happens(until_reorder_, impairment_.reorder)) {
       alone(datagram, up_to(jitter) + up_to(std::chrono::milliseconds(2)));
+    } else if (jitter > Duration{} && !throttled_ && datagram.size() == delivery.segment && datagrams > 1) {
+      jittered_.emplace_back(due + up_to(jitter), datagram);
     } else if (jitter > Duration{}) {
       alone(datagram, up_to(jitter));
     } else if (datagram.data() == delivery.bytes.subspan(whole).data()) {
       whole += datagram.size();
     } else {
       if (with_gaps == nullptr) {
-        with_gaps = &post(due, from, delivery.bytes, delivery.segment, reader);
+        with_gaps = &post(due, from, delivery.bytes, delivery.segment, reader).train.bytes;
         with_gaps->resize(whole);
       }
       Writer(*with_gaps).append(datagram);
     }
   });
+  post_jittered(from, reader);
   if (with_gaps != nullptr || whole == 0) {
     return std::nullopt;
   }
@@ -163,7 +184,7 @@ std::optional<Delivery> Impairer::take(const Delivery& delivery, Time now, std::
 void Impairer::pass_through_throttle(Time now) {
   while (!arriving_.empty() && inward_.decides_at(arriving_.begin()->first) <= now) {
     Parcels::node_type node = arriving_.extract(arriving_.begin());
-    auto& [from, reader, train] = node.mapped();
+    auto& [from, reader, train, dues, released] = node.mapped();
     const Throttle::Passage passage = inward_.admit(train.datagrams(), node.key());
     const std::size_t kept = std::min(train.bytes.size(), passage.datagrams * train.segment);
     lose({from, Bytes(train.bytes).subspan(kept), train.segment});
@@ -173,20 +194,35 @@ void Impairer::pass_through_throttle(Time now) {
   }
 }
 
-bool Impairer::pop(Parcels::node_type& node, Time now, std::size_t reader, Time& next) {
+std::optional<Delivery> Impairer::pop(Parcels::node_type& node, Time now, std::size_t reader, Time& next) {
   const std::scoped_lock held(receiving_);
   pass_through_throttle(now);
   Recipient& own = readers_.at(reader);
   if (!own.due.empty() && own.due.begin()->first <= now) {
     node = own.due.extract(own.due.begin());
-    --own.parcels;
-    return true;
+    Parcel& parcel = node.mapped();
+    const std::size_t segment = parcel.train.segment;
+    Delivery due{parcel.from, parcel.train.bytes, segment, now - node.key()};
+    if (!parcel.dues.empty()) {
+      // Those that no other datagram comes between stay one train, which is as late as its last.
+      const Time until = own.due.empty() ? now : std::min(now, own.due.begin()->first);
+      const auto end = static_cast<std::size_t>(std::ranges::upper_bound(parcel.dues, until) - parcel.dues.begin());
+      due.bytes = due.bytes.first(end * segment).subspan(std::exchange(parcel.released, end) * segment);
+      due.waited = now - parcel.dues[end - 1];
+    }
+    if (parcel.released < parcel.dues.size()) {
+      node.key() = parcel.dues[parcel.released];
+      own.due.insert(std::move(node));
+    } else {
+      --own.parcels;
+    }
+    return due;
   }
   next = own.due.empty() ? kNever : own.due.begin()->first;
   if (own.parcels > own.due.size()) {
     next = std::min(next, inward_.decides_at(arriving_.begin()->first));
   }
-  return false;
+  return std::nullopt;
 }
 
 void Impairer::send(NodeId to, Bytes train, std::size_t segment) {

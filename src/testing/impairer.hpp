@@ -42,6 +42,9 @@ class Impairer final : public Interposer {
     NodeId from{};
     std::size_t reader = 0;
     Train train;
+    /// Under jitter: when each datagram is due, in the order in which they lie, and how many have been released.
+    std::vector<Time> dues;
+    std::size_t released = 0;
   };
   using Parcels = std::multimap<Time, Parcel>;
   struct Recipient {
@@ -63,10 +66,12 @@ class Impairer final : public Interposer {
   Duration up_to(Duration most) { return std::chrono::duration_cast<Duration>(most * uniform()); }
   void lose(const Delivery& train);
   /// Makes a parcel of a copy of the train, and returns that.
-  Buffer& post(Time due, NodeId from, Bytes train, std::size_t segment, std::size_t reader);
+  Parcel& post(Time due, NodeId from, Bytes train, std::size_t segment, std::size_t reader);
+  /// Makes one parcel of `jittered_`, which are all of one size.
+  void post_jittered(NodeId from, std::size_t reader);
   void pass_through_throttle(Time now);
-  /// Swaps `node` for the reader's next parcel if that is due. If not, sets `next`.
-  bool pop(Parcels::node_type& node, Time now, std::size_t reader, Time& next);
+  /// Gives the reader's next datagrams that are due, or else sets `next`. A parcel that ends with them moves to `node`.
+  std::optional<Delivery> pop(Parcels::node_type& node, Time now, std::size_t reader, Time& next);
 
   NodeId self_;
   const Socket* socket_;
@@ -90,6 +95,7 @@ class Impairer final : public Interposer {
   std::vector<Link> links_;
   std::uint64_t until_duplicate_ = 0;
   std::uint64_t until_reorder_ = 0;
+  std::vector<std::pair<Time, Bytes>> jittered_;
   Throttle inward_;
   /// What the throttle has yet to admit or drop, by when it reached the host.
   Parcels arriving_;

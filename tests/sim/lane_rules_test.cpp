@@ -82,6 +82,22 @@ TEST_P(LaneRules, AReplicaThatLosesAnAnswerGetsEveryRepeat) {
   sim.count_in_flood(Key{1}, reports());
 }
 
+TEST_P(LaneRules, OneLostAnswerBringsTheRepeatsBrieflyAndASecondForLong) {
+  Quiet sim(2);
+  const auto repeats_after_loss = [&sim](Key key, Duration wait) {
+    bool has_lost = false;
+    const Fabric::RuleId loss = sim.fabric.drop(to({kR0}) & of_kind({Kind::kFastWelcome}) &
+                                                [&](const Packet&) { return !std::exchange(has_lost, true); });
+    sim.run_for(wait);
+    sim.fabric.lift(loss);
+    return sim.count_in_flood(key, to({kR0}) & of_kind({Kind::kRatesAgain}));
+  };
+  EXPECT_GT(repeats_after_loss(Key{1}, 1s), 0U);
+  sim.run_for(timers::kLossKept);
+  EXPECT_EQ(repeats_after_loss(Key{2}, 3s), 0U);
+  EXPECT_GT(repeats_after_loss(Key{3}, 9s), 0U);
+}
+
 TEST_P(LaneRules, TheLastRepeatReachesAReplicaThatHasLostNothingBefore) {
   Quiet sim(2);
   sim.flood(Key{1}, 4, 30ms, 5);

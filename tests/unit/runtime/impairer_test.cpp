@@ -124,6 +124,35 @@ TEST(Impairer, DelaysByTheDelayPlusAnEvenJitter) {
   EXPECT_NEAR(outcome.share([](const auto& copies) { return copies.at(0) <= 5ms; }), 0.5, 0.01);
 }
 
+TEST(Impairer, AReaderThatLooksSeldomGetsJitteredDatagramsInTheSameOrderAndNoneSooner) {
+  const auto read_every = [](Duration pause) {
+    Impairer impairer(rig::replica(0));
+    impairer.impair({.delay = 3ms, .jitter = 1ms});
+    for (std::uint64_t first = 0; first < 400; first += kPerTrain) {
+      Buffer train;
+      for (std::uint64_t number = first; number < first + kPerTrain; ++number) {
+        Writer{train}(number);
+      }
+      EXPECT_FALSE(impairer.take({rig::kSwitch, train, 8}, rig::kStart + (first * 70us), 0));
+    }
+    std::vector<std::pair<std::uint64_t, Time>> arrivals;
+    for (Time now = rig::kStart, next; now != kNever; now = std::max(next, now + pause)) {
+      const auto note = [&](const Delivery& train) {
+        train.for_each([&](Bytes datagram) { arrivals.emplace_back(load<8>(datagram.data()), now - train.waited); });
+      };
+      next = impairer.release(now, note, 0);
+    }
+    return arrivals;
+  };
+  const auto at_once = read_every(0ms);
+  const auto seldom = read_every(10ms);
+  EXPECT_EQ(at_once.size(), 400U);
+  EXPECT_FALSE(std::ranges::is_sorted(at_once));
+  EXPECT_TRUE(std::ranges::equal(at_once, seldom, [](const auto& exact, const auto& late) {
+    return late.first == exact.first && late.second >= exact.second && late.second <= exact.second + 1ms;
+  }));
+}
+
 TEST(Impairer, TheSeedDecidesWhatIsLost) {
   const Outcome first = impair({.loss = 0.1, .seed = 7});
   EXPECT_TRUE(first.copies == impair({.loss = 0.1, .seed = 7}).copies);

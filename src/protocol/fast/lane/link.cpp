@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kSurelyDead = std::chrono::seconds(1);
 /// Behind such a queue, it no longer matters whether a tick begins on time.
 constexpr Duration kLongQueue = std::chrono::milliseconds(10);
+/// Each repeat wakes the node. A path that loses one datagram in a thousand loses a beat every 25 s, and hardly ever all
+/// the first copies of a rise. So one loss alone brings the repeats only for this long.
+constexpr Duration kLoneLossKept = std::chrono::seconds(2);
 
 std::string_view host_of(const Cluster& cluster, NodeId leaf) {
   const std::string_view address = cluster.leaves[index_of(leaf)].address;
@@ -91,6 +94,7 @@ void FastLink::note_loss(FastSource& source, const FastWelcome& welcome, bool wa
   if (was_known && source.asked != kLongAgo &&
       welcome.asked - std::max(source.asked, paused_until_) > timers::kMissedBeat) {
     source.lost = now;
+    loss_recurs_ = now - std::exchange(lost_at_, now) < timers::kLossKept;
   }
   source.asked = std::max(source.asked, welcome.asked);
 }
@@ -192,7 +196,8 @@ void FastLink::greet_switches(const SwitchWays::Contact& contact, std::uint16_t 
 }
 
 bool FastLink::is_lossy(Time now) const {
-  const auto has_lost = [now](const FastSource& source) { return now < source.lost + timers::kLossKept; };
+  const Duration kept = loss_recurs_ ? timers::kLossKept : kLoneLossKept;
+  const auto has_lost = [&](const FastSource& source) { return now < source.lost + kept; };
   return now < started_ + timers::kLossAssumed || !hears_a_switch(now) || std::ranges::any_of(leaves_, has_lost) ||
          std::ranges::any_of(
              ways_.cores().first(ways_.cores_used()),

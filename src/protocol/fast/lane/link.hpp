@@ -108,6 +108,9 @@ class FastLink {
   Time starved_at_ = kNever;
   Time direct_until_ = kLongAgo;
   Time started_;
+  /// When a beat was last lost at any source, and whether another had been lost shortly before.
+  Time lost_at_ = kLongAgo;
+  bool loss_recurs_ = false;
   /// When its Hellos were last late, which is no loss.
   Time paused_until_ = kLongAgo;
   /// When the first Hello left of those that have all been answered late, and when a later one last was.
