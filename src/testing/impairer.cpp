@@ -108,6 +108,12 @@ Impairer::Parcel& Impairer::post(Time due, NodeId from, Bytes train, std::size_t
 }
 
 void Impairer::post_jittered(NodeId from, std::size_t reader) {
+  // A train's last datagram may be shorter, and a throttle takes each at its own time.
+  const auto goes_alone = [this](Bytes last) { return throttled_ || last.size() < jittered_.front().second.size(); };
+  for (; !jittered_.empty() && goes_alone(jittered_.back().second); jittered_.pop_back()) {
+    const auto [due, datagram] = jittered_.back();
+    post(due, from, datagram, datagram.size(), reader);
+  }
   if (jittered_.empty()) {
     return;
   }
@@ -153,10 +159,8 @@ std::optional<Delivery> Impairer::take(const Delivery& delivery, Time now, std::
     }
     if (happens(until_reorder_, impairment_.reorder)) {
       alone(datagram, up_to(jitter) + up_to(std::chrono::milliseconds(2)));
-    } else if (jitter > Duration{} && !throttled_ && datagram.size() == delivery.segment && datagrams > 1) {
-      jittered_.emplace_back(due + up_to(jitter), datagram);
     } else if (jitter > Duration{}) {
-      alone(datagram, up_to(jitter));
+      jittered_.emplace_back(due + up_to(jitter), datagram);
     } else if (datagram.data() == delivery.bytes.subspan(whole).data()) {
       whole += datagram.size();
     } else {

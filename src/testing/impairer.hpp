@@ -67,7 +67,7 @@ class Impairer final : public Interposer {
   void lose(const Delivery& train);
   /// Makes a parcel of a copy of the train, and returns that.
   Parcel& post(Time due, NodeId from, Bytes train, std::size_t segment, std::size_t reader);
-  /// Makes one parcel of `jittered_`, which are all of one size.
+  /// Makes one parcel of `jittered_`, which are from one train, and empties that.
   void post_jittered(NodeId from, std::size_t reader);
   void pass_through_throttle(Time now);
   /// Gives the reader's next datagrams that are due, or else sets `next`. A parcel that ends with them moves to `node`.

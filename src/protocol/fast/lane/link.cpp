@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kSurelyDead = std::chrono::seconds(1);
 /// Behind such a queue, it no longer matters whether a tick begins on time.
 constexpr Duration kLongQueue = std::chrono::milliseconds(10);
-/// Each repeat wakes the node. A path that loses one datagram in a thousand loses a beat every 25 s, and hardly ever all
-/// the first copies of a rise. So one loss alone brings the repeats only for this long.
+/// Each repeat wakes the node. A path that loses one datagram in a thousand loses a beat every 25 s, and hardly ever
+/// all the first copies of a rise. So one loss alone brings the repeats only for this long.
 constexpr Duration kLoneLossKept = std::chrono::seconds(2);
 
 std::string_view host_of(const Cluster& cluster, NodeId leaf) {
