@@ -96,6 +96,7 @@ std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
   intervals_.clear();
   for (Run& run : runs_) {
     run.bins = bins_of(run.passed, grid);
+    run.bit = run.bins.count == 1 && run.bins.newest < 32 ? 1U << run.bins.newest : UINT32_MAX;
     dating_.omits = dating_.omits || (run.bins.count == 0 && run.passed.to != Time{});
     if (run.bins.count > 1) {
       dating_.longest = std::max(dating_.longest, run.passed.to - run.passed.from);
@@ -105,6 +106,36 @@ std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
   std::ranges::sort(intervals_);
   dating_.intervals = intervals_.size() - std::ranges::unique(intervals_).size();
   return summed_ = adds_.sum();
+}
+
+void TickCounts::put_in_slice(std::size_t nth, InSlice& in) const {
+  const std::span<const AddWords::Word> words = adds_.of_sum(nth);
+  std::uint32_t bits = 0;
+  for (const AddWords::Word word : words) {
+    bits |= runs_[adds_.open(word).tag].bit;
+  }
+  const auto newest = static_cast<std::uint32_t>(std::countr_zero(bits));
+  if (bits >> newest >> kBinsInSlice != 0) {
+    in.newest = InSlice::kNoSlice;
+    return;
+  }
+  // Most keys share the slices that are counted from the tick's newest bin.
+  const std::uint32_t usual = newest - (newest % kBinsInSlice);
+  const std::uint32_t last = bits >> usual >> kBinsInSlice == 0 ? usual : newest;
+  Counts all;
+  Counts first_two;
+  Counts first;
+  for (const AddWords::Word word : words) {
+    const auto [counts, run] = adds_.open(word);
+    const std::uint32_t bit = runs_[run].bit >> last;
+    all += counts;
+    first_two += bit > 1 ? counts : Counts{};
+    first += bit > 2 ? counts : Counts{};
+  }
+  const auto amount_of = [](Counts counts) {
+    return Amount{static_cast<float>(counts.bytes), static_cast<float>(counts.packets)};
+  };
+  in = {last, amount_of(first), amount_of(first_two), amount_of(all)};
 }
 
 TickCounts::Split TickCounts::split(std::size_t nth) {
@@ -142,7 +173,7 @@ std::pair<Counts, LastingTotals> TickCounts::totals() const {
   double bytes = 0;
   double packets = 0;
   double in_bin = 0;
-  for (const auto& [passed, lanes, bins, total] : runs_) {
+  for (const auto& [passed, lanes, bins, bit, total] : runs_) {
     if (kBin * bins.count >= kLastingInterval) {
       bytes += static_cast<double>(total.bytes);
       packets += static_cast<double>(total.packets);
