@@ -321,6 +321,13 @@ bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_
   return reinterpret_cast<tallycast::Adder*>(adder)->add(tallycast::Key{key}, {bytes, packets});
 }
 
+bool tallycast_admit(const tallycast_variable* variable, tallycast_adder* adder, uint32_t key, uint64_t bytes,
+                     uint64_t packets) {
+  tallycast_add(adder, key, bytes, packets);
+  const tallycast::police::KeyGate* const gate = variable != nullptr ? variable->gate.load() : nullptr;
+  return gate == nullptr || gate->admits(tallycast::Key{key});
+}
+
 tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                    uint32_t limit_ms) {
   return tallycast::publish(variable, entries, count, std::nullopt, limit_ms);

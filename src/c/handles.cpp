@@ -45,7 +45,7 @@ OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path&
       file_(std::filesystem::absolute(file)),
       cluster_(cluster),
       running_(cluster),
-      detectors_(cluster, std::bind_front(&OpenReplica::flag_noter, this)),
+      detectors_(cluster, std::bind_front(&OpenReplica::listen, this)),
       limits_(detect::read_limits(file_, cluster)),
       replica_(cluster, id, options) {
   make_handles();
@@ -106,6 +106,11 @@ void OpenReplica::watch() {
   std::vector<std::uint32_t> ended;
   std::ranges::set_difference(std::views::keys(detectors_.all()), std::views::keys(known.rules),
                               std::back_inserter(ended));
+  for (const auto& [variable, rules] : known.rules) {
+    if (rules.polices() && variables_[variable].gate == nullptr) {
+      variables_[variable].gate = &gates_.emplace_back();
+    }
+  }
   detectors_.set_rules(replica_, known);
   for (const std::uint32_t variable : ended) {
     KeyNews& news = variables_[variable].news;
@@ -117,10 +122,16 @@ void OpenReplica::watch() {
   }
 }
 
-std::function<void(const detect::Alert&)> OpenReplica::flag_noter(std::uint32_t variable) {
-  return [&news = variables_[variable].news](const detect::Alert& alert) {
+void OpenReplica::listen(detect::DetectorOptions& options) {
+  tallycast_variable& variable = variables_[options.variable];
+  options.on_alert = [&variable](const detect::Alert& alert) {
     if (alert.key) {
-      news.note_flag(*alert.key, alert.active());
+      variable.news.note_flag(*alert.key, alert.active());
+    }
+  };
+  options.on_present = [&variable](const RateReport& report, const detect::RuleTable& rules, Time now) {
+    if (police::KeyGate* const gate = variable.gate) {
+      gate->take(report, rules, now);
     }
   };
 }

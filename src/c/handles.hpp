@@ -10,6 +10,7 @@
 #include "c/follower.hpp"
 #include "c/submissions.hpp"
 #include "detector/alerts/variable_detectors.hpp"
+#include "detector/police/key_gate.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are the C header's.
 struct tallycast_variable {
@@ -19,6 +20,8 @@ struct tallycast_variable {
   tallycast::c::KeyNews news;
   tallycast::Variable variable;
   tallycast_replica* owner;
+  /// Null until one of its limits has policed.
+  std::atomic<tallycast::police::KeyGate*> gate = nullptr;
 };
 
 struct tallycast_follower {
@@ -59,7 +62,7 @@ class OpenReplica {
  private:
   void make_handles();
   void watch();
-  std::function<void(const detect::Alert&)> flag_noter(std::uint32_t variable);
+  void listen(detect::DetectorOptions& options);
 
   tallycast_replica* handle_;
   std::filesystem::path file_;
@@ -70,7 +73,8 @@ class OpenReplica {
   Bell bell_;
   /// It grows under both `changing_` and `taking_`.
   std::deque<tallycast_variable> variables_;
-  /// Under `changing_`.
+  /// These two are under `changing_`.
+  std::list<police::KeyGate> gates_;
   detect::VariableDetectors detectors_;
   /// These three are under `changing_`. The first has the variables that have handles.
   std::vector<VariableSpec> known_;

@@ -22,6 +22,12 @@ Rule read_rule(Section& section) {
   section.read("packets_per_s", rule.limit.packets_per_s);
   section.read("window_ms", rule.window);
   section.read("hold_ms", rule.hold);
+  std::optional<std::string> response;
+  section.read("response", response);
+  if (response && response != kPolice) {
+    section.fail("response", R"(can only be "police")");
+  }
+  rule.polices = response.has_value();
   return rule;
 }
 

@@ -58,6 +58,12 @@ RateQuery Rules::query(Duration window) const {
   return {limit_of(fallback, window), groups_of(each, window), groups_of(sums, window), min_samples, names};
 }
 
+bool Rules::polices() const {
+  const auto does = [](const auto& one) { return one.rule.polices; };
+  return fallback.polices || std::ranges::any_of(each, does) || std::ranges::any_of(sums, does) ||
+         std::ranges::any_of(targets, does);
+}
+
 Limits Rules::limits() const { return query(RateLimit{}.window).limits(); }
 
 void Rules::validate() const { query(RateLimit{}.window).validate(); }

@@ -21,6 +21,8 @@ inline constexpr Duration kDefaultHold = std::chrono::seconds(2);
 inline constexpr Duration kDefaultWithin = std::chrono::milliseconds(50);
 /// The rule of the prefixes that are never flagged. No group may take its name.
 inline constexpr const char* kAllowName = "allow";
+/// The response that sets Rule::polices.
+inline constexpr const char* kPolice = "police";
 
 struct Rule {
   std::string name = "default";
@@ -78,6 +80,8 @@ struct Rules {
 
   /// What a meter must measure for these rules. Throws Error for a bad hold time.
   [[nodiscard]] RateQuery query(Duration window) const;
+  /// Whether any of them does.
+  [[nodiscard]] bool polices() const;
   /// For Variable::set_limits.
   [[nodiscard]] Limits limits() const;
   /// Throws Error, naming the rule and the cause.

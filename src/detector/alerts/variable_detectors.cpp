@@ -18,7 +18,9 @@ void VariableDetectors::follow(Host& host, const FileRules& all, DetectorOptions
     options.variable = variable;
     options.clock = roughly_now;
     options.rules = rules;
-    options.on_alert = listeners_ ? listeners_(variable) : nullptr;
+    if (listeners_) {
+      listeners_(options);
+    }
     auto made = std::make_unique<Detector>(options);
     if (RateMeter* const meter = made->meter()) {
       host.observe(*meter);

@@ -13,8 +13,8 @@ namespace tallycast::detect {
 /// For one thread at a time. It must live until its node has stopped.
 class VariableDetectors {
  public:
-  /// Gives a variable's DetectorOptions::on_alert.
-  using Listeners = std::function<std::function<void(const Alert&)>(std::uint32_t variable)>;
+  /// Gives a variable's options their `on_alert` and `on_present`.
+  using Listeners = std::function<void(DetectorOptions&)>;
 
   explicit VariableDetectors(const Cluster& cluster, Listeners listeners = {})
       : has_aggregators_(!cluster.aggregators.empty()), listeners_(std::move(listeners)) {}

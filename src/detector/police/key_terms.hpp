@@ -1,0 +1,17 @@
+// What the rules say about policing a key or a sum.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "detector/alerts/rule_table.hpp"
+#include "detector/police/shares.hpp"
+
+namespace tallycast::police {
+
+/// The policed sums that hold the key, smallest first.
+std::vector<Shares::Wider> sums_around(Key key, const detect::RuleTable& rules);
+/// Empty unless its rule polices, and the meter means the same by it.
+std::optional<Shares::Terms> terms_of(const PresentRate& present, const detect::RuleTable& rules);
+
+}  // namespace tallycast::police

@@ -1,0 +1,156 @@
+#include "detector/police/shares.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast::police {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Readings that are closer than this are of the same bins.
+constexpr Duration kSameBins = kRateBin / 2;
+/// A reading is a lower bound, so the highest meter counts, unless it has missed its turn.
+constexpr Duration kMeterOverdue = 22ms;
+/// Two subjects' readings may be of different moments. So the narrower one's excess is taken at its highest in the
+/// last one or two of these times, and with a margin for what is no news to a meter.
+constexpr Duration kExcessKept = 50ms;
+constexpr double kExcessMargin = 1.25;
+/// While less than this share of the traffic is excess, only a part of that is dropped, and up to 1.1 times the limit
+/// passes. Otherwise all TCP senders would lose packets at once, and back off together.
+constexpr double kSoftUpTo = 1.0 / 3;
+
+Rate sum_of(const Rate& one, const Rate& other) {
+  return {one.bits_per_s + other.bits_per_s, one.packets_per_s + other.packets_per_s};
+}
+
+Rate lowest(const Rate& one, const Rate& other) {
+  return {std::min(one.bits_per_s, other.bits_per_s), std::min(one.packets_per_s, other.packets_per_s)};
+}
+
+double pass_of(const Rate& rate, const Rate& limit) {
+  const double excess = 1 - (1 / std::max(share_of(rate, limit), 1.0));
+  return 1 - (excess * std::min(excess / kSoftUpTo, 1.0));
+}
+
+}  // namespace
+
+const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms find) {
+  auto found = entries_.find(present.subject);
+  if (found == entries_.end()) {
+    std::optional<Terms> terms = find(present);
+    if (!terms) {
+      return nullptr;
+    }
+    link(present.subject, *terms, true);
+    found = entries_.try_emplace(present.subject, Entry{.share = {present}, .terms = *std::move(terms)}).first;
+  }
+  Entry& entry = found->second;
+  if (present.name != entry.share.offered.name || present.target != entry.share.offered.target) {
+    return nullptr;
+  }
+  const auto last = std::ranges::find(entry.readings, meter, &Reading::meter);
+  if (last == entry.readings.end()) {
+    entry.readings.push_back({meter, at, present.rate});
+  } else if (at > last->at + kSameBins) {
+    *last = {meter, at, present.rate, at < last->at + kReadingLasts ? last->rate : Rate{}};
+  }
+  judge(entry);
+  return &entry.share;
+}
+
+void Shares::judge(Entry& entry) {
+  const Time at = std::ranges::max(entry.readings, {}, &Reading::at).at;
+  Rate offered;
+  Rate confirmed;
+  for (const Reading& reading : entry.readings) {
+    if (reading.at >= at - kMeterOverdue) {
+      offered = highest(offered, reading.rate);
+      confirmed = highest(confirmed, lowest(reading.rate, reading.before));
+    }
+  }
+  Share& share = entry.share;
+  const Rate left = remainder(share.offered.subject, offered, at);
+  const double pass = pass_of(left, entry.terms.limit);
+  entry.passed = pass < 1 ? left * pass : Rate{};
+  if (at >= entry.excess_since + kExcessKept) {
+    entry.excess = {Rate{}, entry.excess[0]};
+    entry.excess_since = at;
+  }
+  entry.excess[0] = highest(entry.excess[0], left * (1 - pass));
+  share.offered.rate = offered;
+  share.limit = entry.terms.limit;
+  // The narrower ones' readings of the same bins may still be on their way, so a rise must be read twice.
+  share.pass = entry.terms.may_be_wider ? pass_of(remainder(share.offered.subject, confirmed, at), share.limit) : pass;
+  share.until = at + kReadingLasts;
+}
+
+Rate Shares::remainder(Subject subject, const Rate& offered, Time at) const {
+  const auto narrower = narrower_.find(subject);
+  if (narrower == narrower_.end()) {
+    return offered;
+  }
+  Rate excess;
+  Rate passed;
+  for (const auto& [inside, is_held] : narrower->second) {
+    const Entry& entry = entries_.at(inside);
+    if (entry.share.until <= at) {
+      continue;
+    }
+    excess = sum_of(excess, highest(entry.excess[0], entry.excess[1]));
+    const auto next = std::ranges::find_if(entry.terms.wider, [&](const Wider& wider) {
+      const auto found = entries_.find(wider.subject);
+      return wider.subject == subject || (found != entries_.end() && found->second.passed != Rate{});
+    });
+    // What it lets through is sure to be left, unless another limit lies between.
+    passed = is_held && next->subject == subject ? sum_of(passed, entry.passed) : passed;
+  }
+  return highest(sum_of(offered, excess * -kExcessMargin), lowest(passed, offered));
+}
+
+void Shares::link(Subject subject, const Terms& terms, bool is_linked) {
+  for (const Wider& wider : terms.wider) {
+    auto& inside = narrower_[wider.subject];
+    if (is_linked) {
+      inside[subject] = wider.holds_all;
+    } else if (inside.erase(subject); inside.empty()) {
+      narrower_.erase(wider.subject);
+    }
+  }
+}
+
+void Shares::restate(FindTerms find) {
+  narrower_.clear();
+  absl::erase_if(entries_, [&](auto& one) {
+    std::optional<Terms> terms = find(one.second.share.offered);
+    if (terms) {
+      link(one.first, one.second.terms = *std::move(terms), true);
+    }
+    return !terms;
+  });
+}
+
+void Shares::expire(Time now) {
+  absl::erase_if(entries_, [&](const auto& one) {
+    if (one.second.share.until <= now) {
+      link(one.first, one.second.terms, false);
+    }
+    return one.second.share.until <= now;
+  });
+}
+
+void Shares::each(Time now, absl::FunctionRef<void(const Share&, double pass)> visit) const {
+  for (const auto& [subject, entry] : entries_) {
+    if (entry.share.pass == 1 || entry.share.until <= now) {
+      continue;
+    }
+    double pass = entry.share.pass;
+    for (const Wider& wider : entry.terms.wider) {
+      const auto found = entries_.find(wider.subject);
+      pass *= wider.holds_all && found != entries_.end() && found->second.share.until > now ? found->second.share.pass : 1;
+    }
+    visit(entry.share, pass);
+  }
+}
+
+}  // namespace tallycast::police

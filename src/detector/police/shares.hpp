@@ -1,0 +1,97 @@
+// The rule of policing: from the meters' present rates, the share of each subject's packets that may pass.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "tallycast/rates.hpp"
+
+namespace tallycast::police {
+
+/// Nothing is dropped on a reading that is older than this.
+inline constexpr Duration kReadingLasts = std::chrono::milliseconds(400);
+
+/// Every ingress passes the same share, which is the limit over the network's rate. So a flood can move between them as
+/// it likes, and none needs to know of the others. It has no I/O and no clock. See journal/policing.md.
+///
+/// Where limits nest, the narrower is served first, and the wider is held only against what that one leaves. Otherwise
+/// a flood on one host would cost its neighbours their traffic too.
+class Shares {
+ public:
+  struct Wider {
+    Subject subject{};
+    /// It counts all of the narrower one's packets, and not only some.
+    bool holds_all = true;
+  };
+  /// What this node's own rules say of a subject.
+  struct Terms {
+    Rate limit;
+    /// The policed limits that count some of the same packets and give way to this one, narrowest first.
+    std::vector<Wider> wider;
+    /// Others may name it among theirs.
+    bool may_be_wider = false;
+  };
+  /// Empty for a subject that is not to be policed here.
+  using FindTerms = absl::FunctionRef<std::optional<Terms>(const PresentRate&)>;
+
+  struct Share {
+    /// With the highest rate that a meter has just read.
+    PresentRate offered;
+    Rate limit;
+    /// Of what the narrower limits leave.
+    double pass = 1;
+    /// After this, all passes.
+    Time until;
+  };
+
+  /// Takes one of a meter's readings, in any order. Null if the subject is not policed. Otherwise valid until the next
+  /// change.
+  const Share* take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms find);
+  /// For new rules. A subject's readings outlast a change of its terms.
+  void restate(FindTerms find);
+  /// Forgets the subjects whose readings have run out.
+  void expire(Time now);
+
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  /// It may stay true after the readings have run out, until expire().
+  [[nodiscard]] bool drops_any() const {
+    return std::ranges::any_of(entries_, [](const auto& one) { return one.second.share.pass < 1; });
+  }
+  /// Calls `visit` for each subject that loses packets, with the share that passes the wider limits too.
+  void each(Time now, absl::FunctionRef<void(const Share&, double pass)> visit) const;
+
+ private:
+  struct Reading {
+    std::uint16_t meter = 0;
+    Time at;
+    Rate rate;
+    Rate before;
+  };
+  struct Entry {
+    Share share;
+    Terms terms;
+    /// Each meter's last.
+    std::vector<Reading> readings;
+    /// What its limit lets through while it is over.
+    Rate passed;
+    /// The most that its limit has taken since `excess_since`, and in the time before.
+    std::array<Rate, 2> excess{};
+    Time excess_since;
+  };
+
+  void link(Subject subject, const Terms& terms, bool is_linked);
+  void judge(Entry& entry);
+  /// What is left of a subject's rate once the narrower limits have dropped their excess. In doubt it is less.
+  [[nodiscard]] Rate remainder(Subject subject, const Rate& offered, Time at) const;
+
+  absl::flat_hash_map<Subject, Entry> entries_;
+  /// For each subject, those that name it as wider, and whether it holds all of them.
+  absl::flat_hash_map<Subject, absl::flat_hash_map<Subject, bool>> narrower_;
+};
+
+}  // namespace tallycast::police
