@@ -151,6 +151,11 @@ tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_ad
 /// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range,
 /// if a count is 2^63 or more, as a negative number would be, or in the child of a fork().
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets);
+/// Adds like tallycast_add(), whatever the answer, and says whether to let the packet through. While the key is over a
+/// `[[limit]]` with `response = "police"`, all replicas refuse the same share, so that together they admit the limit.
+/// It takes no lock and allocates nothing. While no rates arrive, all is admitted.
+bool tallycast_admit(const tallycast_variable* variable, tallycast_adder* adder, uint32_t key, uint64_t bytes,
+                     uint64_t packets);
 /// Says that the counts that are added from now on passed this long before the call. Call it for each batch of packets,
 /// or the replica must wake twice more in each tick to date them, and takes a backlog for a flood.
 void tallycast_mark(tallycast_adder* adder, uint64_t nanoseconds_ago);

@@ -232,6 +232,26 @@ std::string render_histories(const Json& nodes) {
   return fmt::to_string(fmt::join(lines, ""));
 }
 
+std::string render_policing(const Json& answer) {
+  if (!answer.contains("policing")) {
+    return "";
+  }
+  const Json& policing = answer.at("policing");
+  Rows rows{{"POLICED", "RULE", "STATE", "OFFERED", "LIMIT", "PASSES", "PACKETS DROPPED"}};
+  for (const Json& one : policing.at("subjects")) {
+    rows.push_back({one.at("prefix").is_null() ? "(sum)" : one.at("prefix").get<std::string>(), one.at("rule"),
+                    fmt::format("{}{}", one.at("active") == true ? "ACTIVE" : "ended",
+                                one.at("dry_run") == true ? " (dry run)" : ""),
+                    describe_rate(one.at("offered")), describe_rate(one.at("limit")),
+                    fmt::format("{:.1f}%", 100 * one.at("pass").get<double>()),
+                    grouped(one.at("dropped").at("packets"))});
+  }
+  const auto dry = policing.at("dry_run").at("packets").get<std::uint64_t>();
+  return fmt::format("{}Policing has dropped {} packets{}.\n", rows.size() > 1 ? table("<<<<<>>", rows) + "\n" : "",
+                     grouped(policing.at("dropped").at("packets")),
+                     dry == 0 ? "" : fmt::format(", and dry runs would have dropped {}", grouped(dry)));
+}
+
 std::string render_cluster(const Json& answer, const Cluster& cluster) {
   Rows rows{{"NODE", "ADDRESS", "STATE", "DETECTION", "TOTALS"}};
   const std::vector<NodeName> names = service::names_of(cluster);
@@ -244,11 +264,11 @@ std::string render_cluster(const Json& answer, const Cluster& cluster) {
                     detects ? node.at("detection").at("state") : "",
                     node.contains("fresh") ? describe_freshness(node, cluster) : ""});
   }
-  return fmt::format("{}{}{}{}{}", is_brief ? "" : table("<<<<<", rows) + "\n", render_regions(answer),
-                     render_histories(answer.at("nodes")) +
-                         (is_brief ? "" : render_exporters(answer.at("nodes"), cluster)) +
-                         render_time_base(answer.value("time_base", Json::object())),
-                     render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
+  return fmt::format(
+      "{}{}{}{}{}", is_brief ? "" : table("<<<<<", rows) + "\n", render_regions(answer) + render_policing(answer),
+      render_histories(answer.at("nodes")) + (is_brief ? "" : render_exporters(answer.at("nodes"), cluster)) +
+          render_time_base(answer.value("time_base", Json::object())),
+      render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
 }
 
 std::string render_node(const Json& node, const Cluster& cluster) {
@@ -256,10 +276,10 @@ std::string render_node(const Json& node, const Cluster& cluster) {
   for (const auto& [name, value] : node.at("metrics").items()) {
     rows.push_back({name, grouped(value)});
   }
-  return fmt::format("{}\n{}{}{}\n{}", table("<>", rows), render_exporters(Json::array({node}), cluster),
-                     node.at("ready") == true ? "Ready" : "Not ready",
-                     node.contains("fresh") ? "; " + describe_freshness(node, cluster) : "",
-                     render_problems(node.at("problems")));
+  return fmt::format(
+      "{}\n{}{}{}\n{}", table("<>", rows), render_exporters(Json::array({node}), cluster) + render_policing(node),
+      node.at("ready") == true ? "Ready" : "Not ready",
+      node.contains("fresh") ? "; " + describe_freshness(node, cluster) : "", render_problems(node.at("problems")));
 }
 
 std::string render_totals(const Json& answer, const Cluster& cluster) {

@@ -290,6 +290,16 @@ bool OrderSet::exempts(const Prefix& prefix, Time now) const {
   return exemption_end(prefix, now) > now && !find(prefix)->is_ban();
 }
 
+std::set<Prefix> OrderSet::exempt_at(Time now) const {
+  std::set<Prefix> exempt;
+  for (const auto& [prefix, order] : live_) {
+    if (order.exempts_at(now) && exempts(prefix, now)) {
+      exempt.insert(exempt.end(), prefix);
+    }
+  }
+  return exempt;
+}
+
 Author OrderSet::author_of(const Prefix& prefix) const {
   const Order* const order = find(prefix);
   return order != nullptr ? Author::decode(order->extensions) : Author{};

@@ -144,6 +144,7 @@ class OrderSet {
   /// That names only a part of it, so it puts the exemption out of force without ending it.
   [[nodiscard]] std::optional<Time> exemption_end(const ingest::Prefix& prefix, Time now) const;
   [[nodiscard]] bool exempts(const ingest::Prefix& prefix, Time now) const;
+  [[nodiscard]] std::set<ingest::Prefix> exempt_at(Time now) const;
   /// Of the prefix's order, if it has one.
   [[nodiscard]] Author author_of(const ingest::Prefix& prefix) const;
   [[nodiscard]] const Order* last_unban_of_all() const { return unban_of_all_ ? &*unban_of_all_ : nullptr; }

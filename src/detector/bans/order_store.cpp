@@ -60,4 +60,19 @@ std::optional<OrderSet> OrderStore::exchange(OrderSet own, Time now, Duration wa
   return held;
 }
 
+void OrderStore::refresh(std::optional<OrderSet>& known, Time now, Duration wall) {
+  std::optional<Cell> cell = cells_->read(kOrdersCell, cached_, kRegisterLimit / 2);
+  if (!cell || (known && *cell == cached_)) {
+    return;
+  }
+  OrderSet held;
+  if (!cell->value.empty()) {
+    const Bytes orders = stored_in(*cell).orders;
+    held = OrderSet::decode({reinterpret_cast<const char*>(orders.data()), orders.size()});
+  }
+  held.shift(now.time_since_epoch() - wall, Order::Dating::kFromRegister, now + kRegisterLimit);
+  known = std::move(held);
+  cached_ = std::move(*cell);
+}
+
 }  // namespace tallycast::act

@@ -27,6 +27,8 @@ class OrderStore {
   /// Empty if the witnesses did not answer. `wall` is the time since 1970 at `now`. Throws Error if the register is
   /// full, or its copy cannot be read.
   std::optional<OrderSet> exchange(OrderSet own, Time now, Duration wall);
+  /// For a node that only reads: replaces `known` if the witnesses answer, and have another copy. Throws as above.
+  void refresh(std::optional<OrderSet>& known, Time now, Duration wall);
 
  private:
   ControlRegister* cells_;

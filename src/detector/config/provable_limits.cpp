@@ -22,4 +22,23 @@ void require_provable(const act::TargetRules& limits, const ingest::Routers& rou
   }
 }
 
+void require_dropping(const Settings& settings) {
+  for (const InputSpec& input : settings.inputs) {
+    std::string cause;
+    if (input.listener) {
+      cause = fmt::format("the input at {} only hears what routers export", input.listener->listen);
+    } else if (input.interface.empty()) {
+      cause = fmt::format("the input {} is a capture file", input.pcap.string());
+    } else if (input.inside.tunnel != ingest::Tunnel::kNone) {
+      cause = fmt::format("the input {} only sees copies in a tunnel", input.interface);
+    } else if (input.capture == ingest::CaptureWay::kRing) {
+      cause = fmt::format(R"(the input {} has capture = "ring")", input.interface);
+    }
+    const auto is_retired = [&](std::uint32_t id) { return settings.cluster.replicas.at(id).retired; };
+    if (!cause.empty() && !std::ranges::all_of(input.replicas, is_retired)) {
+      throw Error(fmt::format(R"("police" needs every input to drop packets, but {}. Choose another response)", cause));
+    }
+  }
+}
+
 }  // namespace tallycast::service

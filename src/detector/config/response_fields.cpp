@@ -67,8 +67,8 @@ const act::Response& chosen(Section& section, std::string_view key, const std::s
                             const act::ExabgpConfig& exabgp, const act::Group& group) {
   const act::Response* const response = name == act::kFlowspec ? &exabgp.blackhole : exabgp.response(name);
   if (response == nullptr || name.empty()) {
-    section.fail(key,
-                 fmt::format(R"(is '{}', but must be "blackhole", "flowspec" or the name of a [[response]])", name));
+    section.fail(key, fmt::format(R"(is '{}', but must be {}"blackhole", "flowspec" or the name of a [[response]])",
+                                  name, key.starts_with("then") ? "" : R"("police", )"));
   }
   for (const Prefix& prefix : group.prefixes) {
     if (response->next_hops.at(raw(prefix.family())).empty()) {
@@ -79,13 +79,10 @@ const act::Response& chosen(Section& section, std::string_view key, const std::s
   return *response;
 }
 
-void check_sum(Section& section, const act::ExabgpConfig& exabgp, const act::Group& group) {
-  const act::Response& response = chosen(section, "on_sum", group.on_sum, exabgp, group);
-  if (!group.limits_sum()) {
-    section.fail("on_sum", "needs sum_pps or sum_mbps");
-  }
+void check_sum(Section& section, std::string_view key, const act::ExabgpConfig& exabgp, const act::Group& group) {
+  const act::Response& response = chosen(section, key, group.on_sum, exabgp, group);
   if (!response.diverts) {
-    section.fail("on_sum",
+    section.fail(key,
                  fmt::format("is '{}', which drops traffic, but a sum proves no address to be a victim. Name a "
                              "[[response]] that diverts, or set ban_unit = \"prefix\" with a limit for each prefix",
                              group.on_sum));
@@ -95,10 +92,24 @@ void check_sum(Section& section, const act::ExabgpConfig& exabgp, const act::Gro
     const std::vector<Prefix> pieces = response.announced_for(prefix, act::kMostAnnouncements);
     routes.insert(pieces.begin(), pieces.end());
     if (pieces.empty() || routes.size() > exabgp.max_announcements) {
-      section.fail("on_sum",
-                   fmt::format("needs more routes than max_announcements, which is {}", exabgp.max_announcements));
+      section.fail(key, fmt::format("needs more routes than max_announcements, which is {}", exabgp.max_announcements));
     }
   }
+}
+
+/// Reads a response, or if that is to police, the one that follows it. Returns the key of what it has read.
+std::string_view read_choice(Section& section, std::string_view key, std::string_view then, bool& polices,
+                             std::optional<std::string>& name) {
+  section.read(key, name);
+  polices = name == detect::kPolice;
+  if (!polices && section.has(then)) {
+    section.fail(then, fmt::format(R"(needs {} = "police")", key));
+  }
+  if (polices) {
+    name.reset();
+    section.read(then, name);
+  }
+  return polices ? then : key;
 }
 
 }  // namespace
@@ -117,7 +128,7 @@ void read_responses(Section& top, act::ExabgpConfig& exabgp) {
     if (name.size() > act::kLongestResponseName || std::ranges::any_of(name, absl::ascii_iscntrl) || name.empty()) {
       section.fail("name", fmt::format("must be a text of 1 to {} bytes", act::kLongestResponseName));
     }
-    if (name == act::kFlowspec || exabgp.response(name) != nullptr) {
+    if (name == act::kFlowspec || name == detect::kPolice || exabgp.response(name) != nullptr) {
       section.fail("name", fmt::format("'{}' is taken: give the response another", name));
     }
     const act::Response& response = exabgp.responses[name] = read_response(section, exabgp.blackhole);
@@ -131,21 +142,29 @@ void read_responses(Section& top, act::ExabgpConfig& exabgp) {
 }
 
 void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp, act::Group& group) {
-  section.read("response", group.response);
-  section.read("on_sum", group.on_sum);
-  if (group.response && section.has("flowspec")) {
+  const std::string_view key = read_choice(section, "response", "then", group.polices, group.response);
+  if (section.has("response") && section.has("flowspec")) {
     section.fail("response", "takes the place of flowspec, so give only one of them");
   }
   if (group.response) {
-    chosen(section, "response", *group.response, exabgp, group);
+    chosen(section, key, *group.response, exabgp, group);
+  } else if (group.polices) {
+    group.response = detect::kPolice;
   } else if (section.has("flowspec")) {
     bool filters = false;
     section.read("flowspec", filters);
     group.response = filters ? act::kFlowspec : act::kBlackhole;
   }
-  if (section.has("on_sum")) {
-    check_sum(section, exabgp, group);
+  std::optional<std::string> on_sum;
+  const std::string_view of_sum = read_choice(section, "on_sum", "then_on_sum", group.polices_sum, on_sum);
+  if (section.has("on_sum") && !group.limits_sum()) {
+    section.fail("on_sum", "needs sum_pps or sum_mbps");
   }
+  if (on_sum) {
+    group.on_sum = *on_sum;
+    check_sum(section, of_sum, exabgp, group);
+  }
+  section.read("dry_run", group.is_dry_run);
 }
 
 }  // namespace tallycast::service

@@ -90,6 +90,11 @@ act::Group read_group(Section& section, RulesFile::Origin origin, RulesFile& rul
   section.read("alert_only", group.alert_only);
   read_target_limits(section, group, rules.policy);
   read_choice_of_responses(section, rules.actions.exabgp, group);
+  const auto polices = [&](const act::TargetRule& one) { return one.names_police && one.rule.name == group.name; };
+  if (group.is_dry_run && !group.polices && !group.polices_sum &&
+      std::ranges::none_of(rules.policy.targets.all(), polices)) {
+    section.fail("dry_run", "applies only to policing, and this group polices nothing");
+  }
   section.finish();
   return group;
 }
@@ -175,6 +180,10 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text, Orig
     rules.policy.validate();
     rules.actions.validate(settings.cluster);
     require_provable(rules.policy.targets, *settings.routers);
+    // Applied rules must open, and each input then says for itself that it cannot drop.
+    if (origin == Origin::kNew && rules.policy.polices()) {
+      require_dropping(settings);
+    }
   });
   return rules;
 }

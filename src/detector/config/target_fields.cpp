@@ -111,6 +111,12 @@ void read_limits(Section& section, act::TargetRule hosts, const std::vector<inge
     Rate of_prefix;
     const bool limits_hosts = read_rate(limit, "host_", kind.rule.limit = {});
     const bool limits_prefixes = read_rate(limit, "", of_prefix);
+    std::optional<std::string> response;
+    limit.read("response", response);
+    if (response && response != detect::kPolice) {
+      limit.fail("response", R"(can only be "police" here. Give any other to the group)");
+    }
+    kind.names_police = response.has_value();
     limit.finish();
     if (kind.match.is_all()) {
       limit.fail("match", "must have a protocol, source_ports, destination_ports, tcp_flags or fragment");

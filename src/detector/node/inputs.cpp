@@ -391,8 +391,11 @@ void Inputs::stop() {
 
 void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) {
   std::unique_lock lock(mutex_);
-  sources_.resize(std::max(sources_.size(), place + 1));
-  sources_[place].swap(source);
+  {
+    const std::scoped_lock dropping(dropping_);
+    sources_.resize(std::max(sources_.size(), place + 1));
+    sources_[place].swap(source);
+  }
   // A first pull skips the backlog, so it must not wait for the thread.
   if (tally_ && sources_[place]) {
     pull();
@@ -405,7 +408,24 @@ void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) 
   if (tally_ && source) {
     source->pull(Clock::now(), *tally_);
     source->close(*tally_);
+    source->take_drops(last_drops_);
   }
+}
+
+void Inputs::drop(const ingest::DropTable& table) {
+  const std::scoped_lock dropping(dropping_);
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    source->drop(table);
+  }
+}
+
+ingest::DropCounts Inputs::take_drops() {
+  const std::scoped_lock lock(mutex_);
+  ingest::DropCounts counts = std::exchange(last_drops_, {});
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    source->take_drops(counts);
+  }
+  return counts;
 }
 
 void Inputs::adjust(std::size_t place, const InputSpec& input) {

@@ -73,6 +73,10 @@ class Inputs {
   void move_waiting(const std::function<std::optional<Key>(Key)>& move);
   /// Waits until the witnesses are to be asked about the routers.
   void await_question(const std::stop_token& stop, Time deadline);
+  /// Gives the table to every interface. It never waits for a pull.
+  void drop(const ingest::DropTable& table);
+  /// What they have dropped since the last call.
+  [[nodiscard]] ingest::DropCounts take_drops();
   /// Null for a replica with no input. Only after use().
   [[nodiscard]] const ingest::Sampler* sampler() const { return sampler_; }
   /// Whether this run has had a listener or a declared router, even another replica's.
@@ -152,6 +156,10 @@ class Inputs {
   /// Held for each pull, and to change what follows. Under overload the thread asks for it again at once.
   mutable FairMutex mutex_;
   std::vector<std::unique_ptr<ingest::Source>> sources_;
+  /// Held too to change those, and alone to give them a table. It is taken after `mutex_`.
+  std::mutex dropping_;
+  /// Of the sources that have been closed.
+  ingest::DropCounts last_drops_;
   std::condition_variable_any asked_;
   /// The thread clears it at its next turn.
   bool is_closing_ = false;

@@ -112,6 +112,9 @@ std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::Detector
   traffic_.set_limits(options.rules.limits());
   options.variable = traffic_.index();
   options.on_proof = options.on_alert = [this](const detect::Alert& alert) { on_alert(alert); };
+  options.on_present = [this](const RateReport& report, const detect::RuleTable&, Time) {
+    policing_.on_present(report);
+  };
   options.meters = settings_->cluster.aggregators.empty();
   return std::make_unique<detect::Detector>(std::move(options));
 }
@@ -132,12 +135,14 @@ void TrafficReplica::start() {
   inputs_.use_targets(*prefixes_.table(), detection_.configuration()->rules);
   inputs_.use(*prefixes_.table(), detection_.configuration()->rules.policy.allow);
   replica_.start();
+  policing_.use(detection_.configuration(), detection_.detector().rules());
   prefixes_.start();
   owners_.poll();
 }
 
 void TrafficReplica::poll() {
   inputs_.poll();
+  policing_.poll();
   owners_.poll();
   groups_.follow(detection_.configuration());
   // A ban of release 0.2.0, which had one shard, names its prefix by the key.
@@ -164,6 +169,7 @@ void TrafficReplica::use(Configuration next) {
     traffic_.set_limits(limits);
   }
   detection_.apply(std::move(next));
+  policing_.use(detection_.configuration(), detection_.detector().rules());
   if (active_) {
     actions_->reconfigure(action_settings(*detection_.configuration()));
   }
@@ -341,6 +347,10 @@ NodeReport TrafficReplica::report() const {
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
     std::ranges::copy(is_actor_ ? tracker_->problems() : std::vector<std::string>(),
                       std::back_inserter(status.problems));
+  }
+  if (const std::optional<PoliceReport> policed = policing_.report()) {
+    policed->add_to(status);
+    report.policing = policed->json();
   }
   report_keys(status);
   counts_.add_weakness(status);

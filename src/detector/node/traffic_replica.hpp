@@ -14,6 +14,7 @@
 #include "detector/node/group_traffic.hpp"
 #include "detector/node/inputs.hpp"
 #include "detector/node/node_service.hpp"
+#include "detector/node/policing.hpp"
 #include "detector/node/prefix_api.hpp"
 #include "detector/revisions/follower.hpp"
 
@@ -71,6 +72,7 @@ class TrafficReplica final : public NodeService {
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
+  Policing policing_{replica_, inputs_};
   ExporterOwners owners_;
   PrefixMap prefixes_;
   Detection detection_;

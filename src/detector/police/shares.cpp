@@ -70,7 +70,7 @@ void Shares::judge(Entry& entry) {
     }
   }
   Share& share = entry.share;
-  const Rate left = remainder(share.offered.subject, offered, at);
+  const Rate left = remainder(entry, offered, at);
   const double pass = pass_of(left, entry.terms.limit);
   entry.passed = pass < 1 ? left * pass : Rate{};
   if (at >= entry.excess_since + kExcessKept) {
@@ -81,11 +81,12 @@ void Shares::judge(Entry& entry) {
   share.offered.rate = offered;
   share.limit = entry.terms.limit;
   // The narrower ones' readings of the same bins may still be on their way, so a rise must be read twice.
-  share.pass = entry.terms.may_be_wider ? pass_of(remainder(share.offered.subject, confirmed, at), share.limit) : pass;
+  share.pass = entry.terms.may_be_wider ? pass_of(remainder(entry, confirmed, at), share.limit) : pass;
   share.until = at + kReadingLasts;
 }
 
-Rate Shares::remainder(Subject subject, const Rate& offered, Time at) const {
+Rate Shares::remainder(const Entry& outer, const Rate& offered, Time at) const {
+  const Subject subject = outer.share.offered.subject;
   const auto narrower = narrower_.find(subject);
   if (narrower == narrower_.end()) {
     return offered;
@@ -94,7 +95,7 @@ Rate Shares::remainder(Subject subject, const Rate& offered, Time at) const {
   Rate passed;
   for (const auto& [inside, is_held] : narrower->second) {
     const Entry& entry = entries_.at(inside);
-    if (entry.share.until <= at) {
+    if (entry.share.until <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
       continue;
     }
     excess = sum_of(excess, highest(entry.excess[0], entry.excess[1]));
@@ -147,7 +148,10 @@ void Shares::each(Time now, absl::FunctionRef<void(const Share&, double pass)> v
     double pass = entry.share.pass;
     for (const Wider& wider : entry.terms.wider) {
       const auto found = entries_.find(wider.subject);
-      pass *= wider.holds_all && found != entries_.end() && found->second.share.until > now ? found->second.share.pass : 1;
+      if (wider.holds_all && found != entries_.end() && found->second.share.until > now &&
+          (entry.terms.is_dry || !found->second.terms.is_dry)) {
+        pass *= found->second.share.pass;
+      }
     }
     visit(entry.share, pass);
   }

@@ -35,6 +35,8 @@ class Shares {
     std::vector<Wider> wider;
     /// Others may name it among theirs.
     bool may_be_wider = false;
+    /// Its packets are only counted, so it changes nothing for the subjects whose packets are dropped.
+    bool is_dry = false;
   };
   /// Empty for a subject that is not to be policed here.
   using FindTerms = absl::FunctionRef<std::optional<Terms>(const PresentRate&)>;
@@ -57,7 +59,7 @@ class Shares {
   /// Forgets the subjects whose readings have run out.
   void expire(Time now);
 
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] bool has(Subject subject) const { return entries_.contains(subject); }
   /// It may stay true after the readings have run out, until expire().
   [[nodiscard]] bool drops_any() const {
     return std::ranges::any_of(entries_, [](const auto& one) { return one.second.share.pass < 1; });
@@ -87,7 +89,7 @@ class Shares {
   void link(Subject subject, const Terms& terms, bool is_linked);
   void judge(Entry& entry);
   /// What is left of a subject's rate once the narrower limits have dropped their excess. In doubt it is less.
-  [[nodiscard]] Rate remainder(Subject subject, const Rate& offered, Time at) const;
+  [[nodiscard]] Rate remainder(const Entry& outer, const Rate& offered, Time at) const;
 
   absl::flat_hash_map<Subject, Entry> entries_;
   /// For each subject, those that name it as wider, and whether it holds all of them.

@@ -41,6 +41,12 @@ struct Group {
   std::optional<std::string> response;
   /// The response that diverts all its prefixes once its sum is proved to be over the limit, or empty.
   std::string on_sum;
+  /// Its members' limits are policed. `response` is then that of the bans which follow, or detect::kPolice for none.
+  bool polices = false;
+  bool polices_sum = false;
+  /// What it polices is only counted. That shows what a limit would drop, and is off because it protects nobody. Turn
+  /// it on to try a new limit. See journal/policing.md.
+  bool is_dry_run = false;
 
   /// What a group may say of each member. Only one that sets no limit gives a window or a hold.
   enum class Setting : std::uint8_t { kLimits, kWindow, kHold, kBanUnit, kResponse, kAlertOnly };

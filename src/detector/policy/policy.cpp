@@ -35,7 +35,7 @@ detect::Rule rule_for_each(const Policy& policy, const Group& group) {
 }
 
 detect::Rule rule_for_sum(const Policy& policy, const Group& group) {
-  return {group.name, group.sum_limit, group.hold.value_or(policy.hold), group.window};
+  return {group.name, group.sum_limit, group.hold.value_or(policy.hold), group.window, group.polices_sum};
 }
 
 detect::Rules defaults_of(const Policy& policy) {
@@ -107,16 +107,22 @@ std::vector<std::uint32_t> add_rules_for_each(const Policy& policy, const ingest
   for (const Group::Setting setting : {kLimits, kWindow, kHold}) {
     named.insert(policy.groups.index(setting).begin(), policy.groups.index(setting).end());
   }
+  // A response may be for a part of a tracked prefix, which is no misfit.
+  const Groups::Index whole = named;
+  if (std::ranges::any_of(policy.groups, &Group::polices)) {
+    named.insert(policy.groups.index(kResponse).begin(), policy.groups.index(kResponse).end());
+  }
   std::vector<std::uint32_t> deciding(table.keys(), kDefault);
-  std::map<std::tuple<std::string, std::optional<Duration>, Duration>, std::uint32_t> positions;
+  std::map<std::tuple<std::string, std::optional<Duration>, Duration, bool>, std::uint32_t> positions;
   // In canonical order a prefix comes before those inside it, so the longest match is written last.
   for (const auto& [prefix, group] : named) {
     const detect::Rule rule = policy.rule_for(prefix);
-    const auto [found, is_new] = positions.try_emplace({rule.name, rule.window, rule.hold}, rules.size());
+    const auto [found, is_new] = positions.try_emplace({rule.name, rule.window, rule.hold, rule.polices}, rules.size());
     if (is_new) {
       rules.push_back({rule});
     }
-    for (const Key key : members(table, prefix, policy.groups[group].name, misfits)) {
+    for (const Key key : whole.contains(prefix) ? members(table, prefix, policy.groups[group].name, misfits)
+                                                : table.keys_within(prefix)) {
       deciding[raw(key)] = found->second;
     }
   }
@@ -174,7 +180,18 @@ detect::Rule Policy::rule_for(const Prefix& tracked) const {
   const Group* const named = owner != nullptr ? owner : groups.deciding(kWindow, tracked);
   detect::Rule rule = named != nullptr ? rule_for_each(*this, *named) : defaults_of(*this).fallback;
   groups.give_times(rule, tracked, owner, member != nullptr ? member->first.length() : 0);
+  rule.polices = polices(tracked);
   return rule;
+}
+
+bool Policy::polices(const Prefix& prefix) const {
+  const Group* const group = groups.deciding(kResponse, prefix);
+  return group != nullptr && group->polices;
+}
+
+bool Policy::polices() const {
+  return targets.policing() > 0 ||
+         std::ranges::any_of(groups, [](const Group& group) { return group.polices || group.polices_sum; });
 }
 
 BanUnit Policy::unit_of(const Prefix& tracked) const {

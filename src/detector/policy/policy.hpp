@@ -30,6 +30,10 @@ struct Policy {
 
   /// The limits on this tracked prefix by itself.
   [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;
+  /// Whether the group that decides the prefix's response polices.
+  [[nodiscard]] bool polices(const ingest::Prefix& prefix) const;
+  /// Whether any limit is policed.
+  [[nodiscard]] bool polices() const;
   [[nodiscard]] BanUnit unit_of(const ingest::Prefix& tracked) const;
   /// The widest parts of the prefix for which `alert_only` holds.
   [[nodiscard]] std::vector<ingest::Prefix> only_flagged_in(const ingest::Prefix& prefix) const;

@@ -169,6 +169,7 @@ void TargetRules::resolve(const Groups& groups, const std::set<Prefix>& allow) {
     ranges_[prefix] = longest_around(allow, prefix) == nullptr ? resolved_for(prefix, groups) : std::vector<Limit>();
   }
   separate_ids();
+  mark_policed(groups);
   for (std::size_t at = 0; at < rules_.size(); ++at) {
     by_id_.emplace(rules_[at].id, at);
   }
@@ -179,6 +180,50 @@ void TargetRules::resolve(const Groups& groups, const std::set<Prefix>& allow) {
     }
     digest_of_ranges_ += digest_of(fmt::format("{} {}", prefix.to_string(), in_order));
   }
+}
+
+// A response makes no variant of a rule, since that would divide what the rule counts.
+void TargetRules::mark_policed(const Groups& groups) {
+  const auto mark = [this](std::span<const Limit> limits) {
+    std::ranges::for_each(limits, [this](const Limit& limit) { rules_[limit.position].rule.polices = true; });
+  };
+  for (const auto& [prefix, group] : groups.index(Group::Setting::kResponse)) {
+    if (groups[group].polices) {
+      mark(limits_of(prefix));
+      for (auto inner = ranges_.upper_bound(prefix); inner != ranges_.end() && prefix.contains(inner->first); ++inner) {
+        mark(inner->second);
+      }
+    }
+  }
+  for (TargetRule& one : rules_) {
+    one.rule.polices = (one.rule.polices || one.names_police) && one.rule.limit != Rate{};
+    policing_ += one.rule.polices ? 1 : 0;
+  }
+}
+
+unsigned TargetRules::length_of(const Limit& limit, const Prefix& prefix) const {
+  const TargetRule& rule = rules_[limit.position];
+  return std::max(rule.is_for_hosts ? std::min(prefix.address().width(), rule.host_v6_length) : 0, limit.widest_length);
+}
+
+Prefix TargetRules::target_of(const TargetRule& rule, const Prefix& prefix, const Prefix& tracked) const {
+  unsigned length = tracked.length();
+  for (const Limit& limit : limits_of(prefix)) {
+    length = &rules_[limit.position] == &rule ? std::max(length, length_of(limit, prefix)) : length;
+  }
+  return {prefix.address(), length};
+}
+
+std::vector<Prefix> TargetRules::counted_apart(const TargetRule& rule, const Prefix& target) const {
+  std::vector<Prefix> parts;
+  for (auto inner = ranges_.upper_bound(target); inner != ranges_.end() && target.contains(inner->first); ++inner) {
+    if (std::ranges::none_of(inner->second, [&](const Limit& limit) {
+          return &rules_[limit.position] == &rule && length_of(limit, target) <= target.length();
+        })) {
+      parts.push_back(inner->first);
+    }
+  }
+  return parts;
 }
 
 const TargetRule* TargetRules::find(std::uint32_t id) const {
@@ -229,8 +274,7 @@ std::map<Prefix, std::vector<ingest::Counted>> TargetRules::counted() const {
     std::vector<ingest::Counted>& of_range = counted[prefix];
     for (const Limit& limit : limits) {
       const TargetRule& rule = rules_[limit.position];
-      const unsigned of_host = rule.is_for_hosts ? std::min(prefix.address().width(), rule.host_v6_length) : 0;
-      of_range.push_back({rule.match, static_cast<std::uint8_t>(std::max(of_host, limit.widest_length)), rule.id,
+      of_range.push_back({rule.match, static_cast<std::uint8_t>(length_of(limit, prefix)), rule.id,
                           rule.is_for_hosts ? rule.proof_id : rule.id});
     }
   }

@@ -27,6 +27,8 @@ struct TargetRule {
   unsigned host_v6_length = kOneAddress;
   /// Its section names that length, which then holds for the limits of wider groups too.
   bool names_length = false;
+  /// Its own section says that it is policed. Rule::polices is also set if a group polices any of its addresses.
+  bool names_police = false;
   /// TargetRules sets these: for RateTarget::limit, the same for a host's proof or else zero, and Allowance::kind.
   std::uint32_t id = 0;
   std::uint32_t proof_id = 0;
@@ -55,6 +57,14 @@ class TargetRules {
   /// Whether a narrower prefix inside this one has other limits for its hosts.
   [[nodiscard]] bool has_hosts_inside(const ingest::Prefix& prefix) const;
 
+  /// What a packet to the prefix counts for under one of the limits that apply to it.
+  [[nodiscard]] ingest::Prefix target_of(const TargetRule& rule, const ingest::Prefix& prefix,
+                                         const ingest::Prefix& tracked) const;
+  /// The parts of the rule's target whose packets do not count for it.
+  [[nodiscard]] std::vector<ingest::Prefix> counted_apart(const TargetRule& rule, const ingest::Prefix& target) const;
+  /// How many have Rule::polices.
+  [[nodiscard]] std::size_t policing() const { return policing_; }
+
   /// For the detector.
   [[nodiscard]] std::vector<detect::TargetRule> compile() const;
   /// For a TargetCounter.
@@ -72,6 +82,9 @@ class TargetRules {
 
   void put(TargetRule rule, const std::string& identity);
   void separate_ids();
+  void mark_policed(const Groups& groups);
+  /// As in Counted.
+  [[nodiscard]] unsigned length_of(const Limit& limit, const ingest::Prefix& prefix) const;
   /// As they were added, with those that only lift a limit, longest prefix first.
   [[nodiscard]] std::vector<Limit> stated_for(ingest::Prefix prefix) const;
   [[nodiscard]] std::vector<Limit> resolved_for(const ingest::Prefix& prefix, const Groups& groups);
@@ -89,6 +102,7 @@ class TargetRules {
   /// An address has the limits of the longest of these prefixes that holds it.
   std::map<ingest::Prefix, std::vector<Limit>> ranges_;
   std::uint32_t digest_of_ranges_ = 0;
+  std::size_t policing_ = 0;
 };
 
 }  // namespace tallycast::act

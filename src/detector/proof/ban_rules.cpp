@@ -86,7 +86,8 @@ Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefi
   return {.allowance = allowance_of(rule, kind, rules),
           .window = rule.window.value_or(rules.window),
           // An address that only the default route holds is a stranger's.
-          .may_ban = !rules.config->watch_only() && prefix.length() > 0 && !rules.policy->only_flags(prefix),
+          .may_ban = !rules.config->watch_only() && prefix.length() > 0 && !rules.policy->only_flags(prefix) &&
+                     responses_in(prefix, rules) != std::vector{std::pair(prefix, std::string_view(detect::kPolice))},
           .may_ban_prefix = is_whole,
           .has_allowed_part = first_within(rules.policy->allow, prefix) != nullptr,
           .hold = rule.hold,
@@ -144,6 +145,9 @@ bool BanRules::is_one_host(const Prefix& prefix) const {
 Measures BanRules::measures_for(const Prefix& victim) const {
   Measures measures;
   for (const auto& [part, name] : responses_in(victim, *this)) {
+    if (name == detect::kPolice) {
+      continue;
+    }
     const Handling handling = handling_named(name, config->exabgp);
     // A victim that may not be dropped as a whole is not dropped in parts either.
     if (std::optional<std::string> cause = why_not(handling.diverts ? part : victim, handling, *this)) {

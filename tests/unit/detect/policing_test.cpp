@@ -261,7 +261,6 @@ TEST_P(Policing, LetsSendersThatBackOffHaveMostOfTheLimit) {
       }
     }
   }
-  printf("TCP %.2f\n", world.delivered(kVictim, 2s, 4s));
   EXPECT_NEAR(world.delivered(kVictim, 2s, 4s), 1, 0.2);
 }
 

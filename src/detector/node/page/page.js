@@ -295,8 +295,22 @@ function regionRow({ name, state, nodes, oldest_ms: oldestMs, paths }) {
   return keyed(name, row(state === "ready" ? "" : "bad", name, state.replace("_", " "), ...counts, oldest, trips.join(", ")));
 }
 
-function showCluster({ nodes, problems, regions = [], usual_age_ms: usualMs = usualAgeMs }) {
+function policedRow({ prefix, rule, active, dry_run: isDry, offered, limit, pass, dropped }) {
+  const state = (active ? "active" : "ended") + (isDry ? ", dry run" : "");
+  const figures = [both(offered), both(limit), `${(100 * pass).toFixed(1)}%`, dropped.packets.toLocaleString("en")];
+  return keyed(`${prefix} ${rule}`, row(active ? "bad" : "", prefix ?? "sum", rule, state, ...figures));
+}
+
+function showPolicing({ subjects, dropped, dry_run: dry }) {
+  const [real, tried] = [dropped, dry].map((counts) => counts.packets.toLocaleString("en"));
+  byId("dropped").textContent = `It has dropped ${real} packets${dry.packets ? `, and dry runs would have dropped ${tried}` : ""}.`;
+  fill("policed", subjects.length ? subjects.map(policedRow) : [row("", "None")]);
+}
+
+function showCluster({ nodes, problems, policing, regions = [], usual_age_ms: usualMs = usualAgeMs }) {
   usualAgeMs = usualMs;
+  byId("policing").hidden = !policing;
+  if (policing) showPolicing(policing);
   byId("map").hidden = regions.length === 0;
   fill("regions", regions.map(regionRow));
   const isInSoundRegion = (node) => regions.some((region) => region.name === node.region && region.state === "ready");

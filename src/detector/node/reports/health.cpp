@@ -13,6 +13,7 @@
 #include "detector/config/roster.hpp"
 #include "detector/node/reports/agreement.hpp"
 #include "detector/node/reports/node_report.hpp"
+#include "detector/node/reports/police_report.hpp"
 #include "detector/node/reports/region_survey.hpp"
 #include "protocol/base/silence.hpp"
 
@@ -319,6 +320,9 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
               {"sampling", std::move(sampling)},
               {"time_base", {{"round_trips", by_basis[0]}, {"host_clocks", by_basis[1]}}},
               {"nodes", std::move(rows)}};
+  if (Json policing = take_policing(health["nodes"]); !policing.is_null()) {
+    health["policing"] = std::move(policing);
+  }
   if (const std::optional<Duration> age = usual_age(cluster)) {
     health.update({{"regions", regions.rows()}, {"usual_age_ms", milliseconds_json(age)}});
   }

@@ -240,6 +240,9 @@ Json to_json(const NodeReport& report) {
   if (!report.exporters.empty()) {
     json["exporters"] = report.exporters;
   }
+  if (!report.policing.is_null()) {
+    json["policing"] = report.policing;
+  }
   json.update(to_json(report.digests, report.loaded));
   Json& metrics = json["metrics"] = Json::object();
   for (const Metric& metric : status.metrics) {

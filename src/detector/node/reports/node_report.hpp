@@ -61,6 +61,8 @@ struct NodeReport {
   std::vector<detect::Lapse> lapses;
   /// The sFlow exporters that a replica hears, with their owners.
   Json exporters = Json::array();
+  /// Null unless a replica's rules have policed.
+  Json policing;
 };
 
 /// The fields "fresh", "age_ms", "silent_publishers" and "holding_publishers", and "stale_shards" if there are any.

@@ -1,0 +1,128 @@
+#include "detector/node/drop_book.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tallycast::service {
+namespace {
+
+/// A case is shown for this long after its flood, unless there are more than meters can report at once.
+constexpr Duration kCaseShown = std::chrono::minutes(5);
+constexpr Duration kCaseCounted = 2 * ingest::DropTable::kLongestLife;
+
+}  // namespace
+
+void DropBook::set_rules(std::shared_ptr<const Configuration> configuration,
+                         std::shared_ptr<const detect::RuleTable> rules) {
+  configuration_ = std::move(configuration);
+  rules_ = std::move(rules);
+  restate();
+}
+
+void DropBook::set_exempt(std::set<ingest::Prefix> exempt) {
+  if (exempt_ != exempt) {
+    exempt_ = std::move(exempt);
+    restate();
+  }
+}
+
+void DropBook::make_plan(Case& one) const {
+  const bool is_ready = exempt_ && configuration_ && configuration_->table->is_confirmed();
+  one.plan =
+      is_ready
+          ? act::DropPlanner{&configuration_->rules.policy, configuration_->table.get(), rules_.get(), &*exempt_}.plan(
+                one.subject)
+          : std::nullopt;
+}
+
+void DropBook::restate() {
+  // The others are planned again if their floods return.
+  absl::erase_if(cases_, [](const auto& one) { return one.second.policed == Time::min() && !one.second.plan; });
+  for (auto& [subject, one] : cases_) {
+    make_plan(one);
+  }
+  shares_.restate([this](const PresentRate& present) {
+    const auto found = cases_.find(present.subject);
+    return found != cases_.end() && found->second.plan ? found->second.plan->terms : std::nullopt;
+  });
+}
+
+void DropBook::take(std::uint16_t meter, const PresentRates& present, Time now) {
+  for (const PresentRate& rate : present.rates) {
+    const auto [found, is_new] = cases_.try_emplace(rate.subject);
+    Case& one = found->second;
+    if (is_new || (!one.plan && rate.name != one.subject.name)) {
+      one = {.subject = rate, .id = last_id_ += 2, .over = now - police::kReadingLasts};
+      make_plan(one);
+    }
+    one.over = rate.rate != Rate{} ? now : one.over;
+    shares_.take(meter, std::min(present.at, now), rate,
+                 [&](const PresentRate&) { return one.plan ? one.plan->terms : std::nullopt; });
+  }
+}
+
+ingest::DropTable DropBook::table(Time now) {
+  shares_.expire(now);
+  ingest::DropTable table{.expires = now + police::kReadingLasts};
+  shares_.each(now, [&](const police::Shares::Share& share, double pass) {
+    Case& one = cases_.at(share.offered.subject);
+    if (!one.plan || !one.plan->terms) {
+      return;
+    }
+    const bool is_dry = one.plan->terms->is_dry;
+    one.policed = now;
+    one.shown = {one.plan->prefix, one.plan->rule, share.offered.rate, share.limit, pass, is_dry, one.shown.dropped};
+    for (const ingest::DropRule& rule : one.plan->rules) {
+      ingest::DropRule& placed = table.rules.emplace_back(rule);
+      placed.id = one.id + (is_dry ? 1 : 0);
+      placed.pass = pass;
+      placed.is_dry = is_dry;
+    }
+  });
+  // Those that find no room are the last.
+  std::ranges::stable_sort(table.rules, {}, &ingest::DropRule::id);
+  return table;
+}
+
+void DropBook::count(const ingest::DropCounts& dropped, Time now) {
+  for (const auto& [id, counts] : dropped) {
+    totals_.at(id % 2) += counts;
+  }
+  const Duration kept = cases_.size() > 2 * kMostPoliced ? kCaseCounted : kCaseShown;
+  shares_.expire(now);
+  absl::erase_if(cases_, [&](auto& entry) {
+    Case& one = entry.second;
+    for (auto found = dropped.lower_bound(one.id); found != dropped.upper_bound(one.id + 1); ++found) {
+      one.shown.dropped += found->second;
+    }
+    return now > one.over + (one.policed == Time::min() ? kCaseCounted : kept) && !shares_.has(entry.first);
+  });
+}
+
+PoliceReport DropBook::report(Time now) const {
+  PoliceReport report{.dropped = totals_[0], .dry_run = totals_[1]};
+  std::size_t over = 0;
+  for (const auto& [subject, one] : cases_) {
+    const bool is_over = now < one.over + police::kReadingLasts;
+    over += is_over ? 1 : 0;
+    if (one.policed != Time::min()) {
+      report.add(one.shown, now <= one.policed + (2 * kTableRenewed));
+    }
+    if (is_over && one.plan && !one.plan->terms && report.problems.empty()) {
+      report.problems.push_back(fmt::format("{} is over the limit of '{}', but is not policed, because {}.",
+                                            one.plan->prefix ? one.plan->prefix->to_string() : "The sum",
+                                            one.plan->rule, one.plan->refusal));
+    }
+  }
+  if (over >= kMostPoliced * 9 / 10) {
+    report.problems.push_back(
+        fmt::format("A meter polices at most {} prefixes and as many hosts, so further floods may pass. Police their "
+                    "group's sum too.",
+                    kMostPoliced));
+  }
+  report.keep_largest();
+  return report;
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,57 @@
+// What one replica polices: from the meters' present rates to a table for its interfaces, and what that has dropped.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <set>
+
+#include "detector/config/configuration.hpp"
+#include "detector/node/reports/police_report.hpp"
+#include "detector/policy/drop_plan.hpp"
+
+namespace tallycast::service {
+
+/// It has no I/O and no clock. It polices nothing until it has both rules and exemptions.
+class DropBook {
+ public:
+  void set_rules(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const detect::RuleTable> rules);
+  void set_exempt(std::set<ingest::Prefix> exempt);
+  [[nodiscard]] bool has_exempt() const { return exempt_.has_value(); }
+  void take(std::uint16_t meter, const PresentRates& present, Time now);
+
+  /// Make another within kTableRenewed, unless it has no rules.
+  [[nodiscard]] ingest::DropTable table(Time now);
+  /// Takes what the interfaces have dropped since the last call.
+  void count(const ingest::DropCounts& dropped, Time now);
+  [[nodiscard]] PoliceReport report(Time now) const;
+
+  static constexpr Duration kTableRenewed = std::chrono::milliseconds(50);
+
+ private:
+  struct Case {
+    PresentRate subject;
+    /// Empty unless the rules choose to police it.
+    std::optional<act::DropPlan> plan;
+    /// For DropRule::id. The lowest bit says that it is a dry run.
+    std::uint32_t id = 0;
+    /// When a meter last had it over its limit, and when it last lost packets.
+    Time over;
+    Time policed = Time::min();
+    PolicedSubject shown;
+  };
+
+  void restate();
+  void make_plan(Case& one) const;
+
+  std::shared_ptr<const Configuration> configuration_;
+  std::shared_ptr<const detect::RuleTable> rules_;
+  std::optional<std::set<ingest::Prefix>> exempt_;
+  police::Shares shares_;
+  absl::flat_hash_map<Subject, Case> cases_;
+  std::uint32_t last_id_ = 0;
+  /// What was dropped, and what a dry run would have.
+  std::array<Counts, 2> totals_{};
+};
+
+}  // namespace tallycast::service

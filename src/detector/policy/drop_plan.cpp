@@ -1,0 +1,183 @@
+#include "detector/policy/drop_plan.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "detector/police/key_terms.hpp"
+#include "detector/policy/prefix_search.hpp"
+#include "protocol/fast/signal/target.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Prefix;
+using ingest::TrafficMatch;
+using police::Shares;
+
+bool includes_kind(const TrafficMatch& wider, const TrafficMatch& other) {
+  const auto holds = [](const auto& field, const auto& others) { return !field || field == others; };
+  const auto lists = [](const auto& ports, const auto& others) {
+    return ports.empty() || (!others.empty() && std::ranges::includes(ports, others));
+  };
+  return holds(wider.protocol, other.protocol) && holds(wider.tcp_flags, other.tcp_flags) &&
+         holds(wider.fragment, other.fragment) && lists(wider.source_ports, other.source_ports) &&
+         lists(wider.destination_ports, other.destination_ports);
+}
+
+bool share_packets(const TrafficMatch& one, const TrafficMatch& other) {
+  const auto agree = [](const auto& field, const auto& others) { return !field || !others || field == others; };
+  const auto meet = [](const auto& ports, const auto& others) {
+    return ports.empty() || others.empty() || std::ranges::find_first_of(ports, others) != ports.end();
+  };
+  return agree(one.protocol, other.protocol) && agree(one.tcp_flags, other.tcp_flags) &&
+         agree(one.fragment, other.fragment) && meet(one.source_ports, other.source_ports) &&
+         meet(one.destination_ports, other.destination_ports);
+}
+
+/// Limits for hosts are served before those for prefixes, and a kind before any that includes it.
+auto order_of(const TargetRule* rule) {
+  const TrafficMatch& match = rule->match;
+  const std::array is_open{!match.protocol, !match.tcp_flags, !match.fragment, match.source_ports.empty(),
+                           match.destination_ports.empty()};
+  return std::tuple(!rule->is_for_hosts, std::ranges::count(is_open, true),
+                    match.source_ports.size() + match.destination_ports.size(), rule->id);
+}
+
+/// The longest tracked prefix that holds it or is it.
+std::optional<Prefix> tracked_holding(const Prefix& prefix, const ingest::PrefixTable& table) {
+  const std::optional<Key> key = table.find(prefix);
+  return key && !table.retired(*key) ? prefix : tracked_around(prefix, table);
+}
+
+/// The widest tracked prefixes that lie in it, among which it may be itself.
+std::vector<Prefix> tracked_parts(const Prefix& prefix, const ingest::PrefixTable& table, bool may_be_whole) {
+  std::vector<Prefix> parts;
+  for (const Key key : table.keys_within(prefix)) {
+    const Prefix part = table.prefix_of(key).value_or(prefix);
+    if (!table.retired(key) && (may_be_whole || part != prefix) && (parts.empty() || !parts.back().contains(part))) {
+      parts.push_back(part);
+    }
+  }
+  return parts;
+}
+
+std::string why_spared(const Prefix& prefix, const DropPlanner& planner) {
+  const Policy& policy = *planner.policy;
+  if (const std::optional<Prefix> tracked = tracked_holding(prefix, *planner.table);
+      (!tracked || tracked->length() == 0) && (prefix.length() == 0 || !is_filled(prefix, *planner.table))) {
+    return "only the default route holds it";
+  }
+  if (policy.bannable && longest_around(*policy.bannable, prefix) == nullptr) {
+    return fmt::format("no prefix in bannable holds {}", prefix.to_string());
+  }
+  if (const std::vector<Prefix> flagged = policy.only_flagged_in(prefix); !flagged.empty()) {
+    return fmt::format("{} has alert_only", flagged.front().to_string());
+  }
+  const Prefix* exempt = longest_around(*planner.exempt, prefix);
+  exempt = exempt != nullptr ? exempt : first_within(*planner.exempt, prefix);
+  return exempt != nullptr ? fmt::format("{} is exempt", exempt->to_string()) : "";
+}
+
+void cover(DropPlan& plan, ingest::DropRule rule, const DropPlanner& planner) {
+  const std::set<Prefix>& allow = planner.policy->allow;
+  if (longest_around(allow, rule.to) != nullptr) {
+    return;
+  }
+  for (auto allowed = allow.lower_bound(rule.to); allowed != allow.end() && rule.to.contains(*allowed); ++allowed) {
+    rule.except.push_back(*allowed);
+  }
+  plan.refusal = plan.refusal.empty() ? why_spared(rule.to, planner) : plan.refusal;
+  plan.rules.push_back(std::move(rule));
+}
+
+/// Makes it a dry run, or refuses it, if the groups of any of its addresses say so.
+void follow_groups(DropPlan& plan, const Prefix& prefix, const Policy& policy) {
+  const auto group_of = [&](const Prefix& part) { return policy.groups.deciding(Group::Setting::kResponse, part); };
+  for (const auto& [part, group] : uniform_parts(policy.groups.index(Group::Setting::kResponse), prefix, group_of)) {
+    // Such a part counts for another limit, or for none.
+    if (std::ranges::any_of(plan.rules, [&part = part](const ingest::DropRule& rule) {
+          return std::ranges::any_of(rule.except, [&](const Prefix& hole) { return hole.contains(part); });
+        })) {
+      continue;
+    }
+    if (group == nullptr || !group->polices) {
+      plan.refusal = fmt::format("{} has another response", part.to_string());
+    } else if (plan.terms) {
+      plan.terms->is_dry = plan.terms->is_dry || group->is_dry_run;
+    }
+  }
+}
+
+std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner& planner) {
+  const Policy& policy = *planner.policy;
+  const Prefix prefix = ingest::prefix_of(target);
+  std::vector<const TargetRule*> limits = policy.targets.applying_to(prefix);
+  const TargetRule* const rule = policy.targets.find(target.limit);
+  const std::optional<Prefix> tracked = tracked_holding(prefix, *planner.table);
+  if (std::ranges::count(limits, rule) == 0 || !tracked || !(rule->names_police || policy.polices(prefix)) ||
+      policy.targets.target_of(*rule, prefix, *tracked) != prefix) {
+    return std::nullopt;
+  }
+  Shares::Terms terms{.limit = rule->rule.limit, .may_be_wider = policy.targets.policing() > 1};
+  std::ranges::sort(limits, {}, order_of);
+  for (const TargetRule* const other : limits) {
+    if (other->rule.polices && order_of(other) > order_of(rule) && share_packets(rule->match, other->match)) {
+      const Prefix around = policy.targets.target_of(*other, prefix, *tracked);
+      terms.wider.push_back({subject_of(ingest::target_of(around, other->id)),
+                             includes_kind(other->match, rule->match) && around.contains(prefix)});
+    }
+  }
+  const Key key = planner.table->find(*tracked).value_or(Key{});
+  terms.wider.push_back({subject_of(key)});
+  std::ranges::copy(police::sums_around(key, *planner.rules), std::back_inserter(terms.wider));
+  const Group* const owner = policy.groups.named(rule->rule.name);
+  terms.is_dry = rule->names_police && owner != nullptr && owner->is_dry_run;
+
+  DropPlan plan{prefix, detect::full_name(rule->rule.name, rule->is_for_hosts, describe(rule->match)), terms};
+  std::vector<Prefix> except = tracked_parts(prefix, *planner.table, false);
+  std::ranges::copy(policy.targets.counted_apart(*rule, prefix), std::back_inserter(except));
+  cover(plan, {.to = prefix, .except = std::move(except), .match = rule->match}, planner);
+  if (!rule->names_police) {
+    follow_groups(plan, prefix, policy);
+  }
+  return plan;
+}
+
+std::optional<DropPlan> plan_keys(const PresentRate& subject, const DropPlanner& planner) {
+  const ingest::PrefixTable& table = *planner.table;
+  DropPlan plan{.rule = planner.rules->rule(subject.subject).name, .terms = police::terms_of(subject, *planner.rules)};
+  if (!plan.terms) {
+    return std::nullopt;
+  }
+  if (const std::optional<Key> key = key_of(subject.subject)) {
+    plan.prefix = raw(*key) < table.keys() && !table.retired(*key) ? table.prefix_of(*key) : std::nullopt;
+    if (!plan.prefix) {
+      return std::nullopt;
+    }
+    plan.terms->may_be_wider = planner.policy->targets.policing() > 0;
+    cover(plan, {.to = *plan.prefix, .except = tracked_parts(*plan.prefix, table, false)}, planner);
+    follow_groups(plan, *plan.prefix, *planner.policy);
+  } else if (const Group* const group = planner.policy->groups.named(plan.rule)) {
+    plan.terms->is_dry = group->is_dry_run;
+    for (const Prefix& prefix : std::set(group->prefixes.begin(), group->prefixes.end())) {
+      for (const Prefix& part : is_filled(prefix, table) ? std::vector{prefix} : tracked_parts(prefix, table, true)) {
+        cover(plan, {.to = part}, planner);
+      }
+    }
+  }
+  return plan;
+}
+
+}  // namespace
+
+std::optional<DropPlan> DropPlanner::plan(const PresentRate& subject) const {
+  std::optional<DropPlan> plan = subject.target ? plan_target(subject.target, *this) : plan_keys(subject, *this);
+  if (plan && !plan->refusal.empty()) {
+    plan->terms.reset();
+  }
+  return plan;
+}
+
+}  // namespace tallycast::act
