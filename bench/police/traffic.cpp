@@ -70,9 +70,9 @@ TestFrame frame_of(const Stream& stream, unsigned ms) {
 
 Descriptor socket_on(const std::string& interface, std::uint16_t protocol) {
   Descriptor socket(checked(::socket(AF_PACKET, SOCK_RAW, 0), "cannot make a packet socket"));
-  const sockaddr_ll address{.sll_family = AF_PACKET,
-                            .sll_protocol = htons(protocol),
-                            .sll_ifindex = static_cast<int>(checked(if_nametoindex(interface.c_str()) - 1, interface)) + 1};
+  const auto index = static_cast<int>(if_nametoindex(interface.c_str()));
+  checked(index - 1, interface);
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(protocol), .sll_ifindex = index};
   checked(::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), interface);
   return socket;
 }
