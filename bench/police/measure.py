@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -72,7 +73,7 @@ class Flood:
         return max((at + 1 for at, times in enumerate(self.delivered(limit)) if times > 1.2), default=0)
 
 
-def percentile(values: list[float], share: float) -> float:
+def percentile(values: Sequence[float], share: float) -> float:
     return sorted(values)[max(math.ceil(share * len(values)) - 1, 0)]
 
 
@@ -104,25 +105,41 @@ def play(options: argparse.Namespace) -> None:
         low, middle, high = (percentile(windows, share) for share in (0.01, 0.5, 0.99))
         whole = f"{min(windows):.2f} to {max(windows):.2f}"
         print(f"delivered from 50 ms on, {name}: p1 {low:.2f}, p50 {middle:.2f}, p99 {high:.2f}, all {whole}")
-    sent, arrived = (sum(sum(line[part]) for line in counts[: len(PORTS)]) for part in (slice(1), slice(1, None)))
-    print(f"the neighbour lost {sent - arrived} of {sent} packets")
+    sent = sum(line[0] for line in counts[: len(PORTS)])
+    print(f"the neighbour lost {sent - sum(sum(line[1:]) for line in counts[: len(PORTS)])} of {sent} packets")
 
 
 def measure(options: argparse.Namespace, folder: Path) -> None:
     subprocess.run(["ip", "-batch", "-"], input=NETWORK + "".join(map(PORT.format, PORTS)), text=True, check=True)
-    for setting, value in (("ip_forward", 1), *((f"conf/{name}/rp_filter", 0) for name in ("all", *map("in{}".format, PORTS)))):
+    for setting, value in (
+        ("ip_forward", 1),
+        *((f"conf/{name}/rp_filter", 0) for name in ("all", *map("in{}".format, PORTS))),
+    ):
         Path("/proc/sys/net/ipv4", setting).write_text(str(value))
     (folder / "prefixes.txt").write_text(PREFIX + "\n")
     file = folder / "cluster/cluster.toml"
 
-    def command(name: str) -> subprocess.CompletedProcess:
+    def command(name: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run([options.tallycast, name, "--cluster", file], capture_output=True, text=True)
 
-    up = [options.tallycast, "up", "--dir", file.parent, "--prefixes", folder / "prefixes.txt", "--replicas", str(len(PORTS))]
+    up = [
+        options.tallycast,
+        "up",
+        "--dir",
+        file.parent,
+        "--prefixes",
+        folder / "prefixes.txt",
+        "--replicas",
+        str(len(PORTS)),
+    ]
     with subprocess.Popen([*up, *options.more], stdout=subprocess.PIPE) as cluster:
         try:
-            cluster.stdout.readline()
-            inputs = (f'\n[[input]]\nreplicas = [{port}]\ninterface = "in{port}"\ncapture = "{options.capture}"\n' for port in PORTS)
+            if not cluster.stdout or not cluster.stdout.readline():
+                sys.exit("error: the cluster did not start")
+            inputs = (
+                f'\n[[input]]\nreplicas = [{port}]\ninterface = "in{port}"\ncapture = "{options.capture}"\n'
+                for port in PORTS
+            )
             file.write_text(file.read_text() + "".join(inputs))
             rules = RULES.format(prefix=PREFIX, limit=options.limit, wider=4 * options.limit)
             file.with_name("rules.toml").write_text(rules)

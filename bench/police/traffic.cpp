@@ -80,7 +80,8 @@ Descriptor socket_on(const std::string& interface, std::uint16_t protocol) {
 void send_streams(const Descriptor& socket, const std::vector<Stream*>& streams, Time start) {
   const unsigned end = (*std::ranges::max_element(streams, {}, &Stream::to_ms))->to_ms;
   std::this_thread::sleep_until(start);
-  for (double ms = 0; ms < end; ms = std::chrono::duration<double, std::milli>(Clock::now() - start).count()) {
+  for (Time now = start; now < start + (1ms * end); now = Clock::now()) {
+    const double ms = std::chrono::duration<double, std::milli>(now - start).count();
     bool is_behind = false;
     for (Stream* const stream : streams) {
       if (ms < stream->from_ms || ms >= stream->to_ms) {

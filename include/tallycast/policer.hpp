@@ -16,7 +16,8 @@ namespace tallycast {
 class Policer final {
  public:
   /// Make it before Replica::start. Either may be destroyed first. Every replica and aggregator needs the same query,
-  /// such as that of load_limits(). It calls Variable::set_limits. Throws Error for a bad query, or if no limit polices.
+  /// such as that of load_limits(). It calls Variable::set_limits. Throws Error for a bad query, or if no limit
+  /// polices.
   Policer(const Cluster& cluster, Replica& replica, std::string_view variable, const RateQuery& query);
 
   /// Counts a packet with one of the variable's adders, whatever the answer, and says whether to let it through. Any

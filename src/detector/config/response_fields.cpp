@@ -98,10 +98,11 @@ void check_sum(Section& section, std::string_view key, const act::ExabgpConfig& 
 }
 
 /// Reads a response, or if that is to police, the one that follows it. Returns the key of what it has read.
-std::string_view read_choice(Section& section, std::string_view key, std::string_view then, bool& polices,
-                             std::optional<std::string>& name) {
+std::string_view read_choice(Section& section, const act::ExabgpConfig& exabgp, std::string_view key,
+                             std::string_view then, bool& polices, std::optional<std::string>& name) {
   section.read(key, name);
-  polices = name == detect::kPolice;
+  // Rules from before there was policing may have a response of that name.
+  polices = name == detect::kPolice && exabgp.response(*name) == nullptr;
   if (!polices && section.has(then)) {
     section.fail(then, fmt::format(R"(needs {} = "police")", key));
   }
@@ -128,7 +129,7 @@ void read_responses(Section& top, act::ExabgpConfig& exabgp) {
     if (name.size() > act::kLongestResponseName || std::ranges::any_of(name, absl::ascii_iscntrl) || name.empty()) {
       section.fail("name", fmt::format("must be a text of 1 to {} bytes", act::kLongestResponseName));
     }
-    if (name == act::kFlowspec || name == detect::kPolice || exabgp.response(name) != nullptr) {
+    if (name == act::kFlowspec || exabgp.response(name) != nullptr) {
       section.fail("name", fmt::format("'{}' is taken: give the response another", name));
     }
     const act::Response& response = exabgp.responses[name] = read_response(section, exabgp.blackhole);
@@ -142,21 +143,21 @@ void read_responses(Section& top, act::ExabgpConfig& exabgp) {
 }
 
 void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp, act::Group& group) {
-  const std::string_view key = read_choice(section, "response", "then", group.polices, group.response);
+  const std::string_view key = read_choice(section, exabgp, "response", "then", group.polices, group.response);
   if (section.has("response") && section.has("flowspec")) {
     section.fail("response", "takes the place of flowspec, so give only one of them");
   }
   if (group.response) {
     chosen(section, key, *group.response, exabgp, group);
   } else if (group.polices) {
-    group.response = detect::kPolice;
+    group.response = act::Group::kNoBan;
   } else if (section.has("flowspec")) {
     bool filters = false;
     section.read("flowspec", filters);
     group.response = filters ? act::kFlowspec : act::kBlackhole;
   }
   std::optional<std::string> on_sum;
-  const std::string_view of_sum = read_choice(section, "on_sum", "then_on_sum", group.polices_sum, on_sum);
+  const std::string_view of_sum = read_choice(section, exabgp, "on_sum", "then_on_sum", group.polices_sum, on_sum);
   if (section.has("on_sum") && !group.limits_sum()) {
     section.fail("on_sum", "needs sum_pps or sum_mbps");
   }

@@ -29,7 +29,8 @@ void KeyGate::take(const RateReport& report, const detect::RuleTable& rules, Tim
   }
   for (const PresentRate& one : report.present ? report.present->rates : std::span<const PresentRate>{}) {
     const Shares::Share* const share = shares_.take(report.source, std::min(report.present->at, now), one, find);
-    const std::size_t slot = key_of(one.subject) ? raw(one.subject) : kMaxKeys + rules.plan().group_of(one.subject).value_or(0);
+    const std::size_t slot =
+        key_of(one.subject) ? raw(one.subject) : kMaxKeys + rules.plan().group_of(one.subject).value_or(0);
     if (share != nullptr && slot < slots_.size()) {
       const std::uint64_t end = share->pass < 1 ? ms_of(share->until) : 0;
       std::atomic_ref(slots_[slot])

@@ -12,7 +12,8 @@ detect::Rule rule_with(const std::string& name, const RateLimit& limit) {
 }
 
 detect::Rules rules_for(const RateQuery& query) {
-  detect::Rules rules{.fallback = rule_with("default", query.limit), .min_samples = query.min_samples, .names = query.names};
+  detect::Rules rules{
+      .fallback = rule_with("default", query.limit), .min_samples = query.min_samples, .names = query.names};
   for (const auto& [from, to] : {std::pair(&query.each, &rules.each), {&query.sums, &rules.sums}}) {
     std::ranges::transform(*from, std::back_inserter(*to), [](const RateGroup& group) {
       return detect::GroupRule{rule_with(group.name, group.limit), group.keys};
@@ -35,7 +36,8 @@ Policer::Policer(const Cluster& cluster, Replica& replica, std::string_view vari
     : state_(std::make_shared<State>(query)) {
   const auto polices = [](const RateGroup& group) { return group.limit.polices; };
   if (!query.limit.polices && std::ranges::none_of(query.each, polices) && std::ranges::none_of(query.sums, polices)) {
-    throw Error(R"(none of the limits polices: give one response = "police" in the cluster file, or RateLimit::polices)");
+    throw Error(
+        R"(none of the limits polices: give one response = "police" in the cluster file, or RateLimit::polices)");
   }
   const Variable counted = replica.variable(variable);
   counted.set_limits(query.limits());
@@ -50,7 +52,8 @@ Policer::Policer(const Cluster& cluster, Replica& replica, std::string_view vari
   }
   meter_ = std::make_unique<RateMeter>(
       state_->rules.plan(),
-      RateMeterOptions{.variable = counted.index(), .reserved_tracks = 0, .on_report = std::move(take), .prompt = true});
+      RateMeterOptions{
+          .variable = counted.index(), .reserved_tracks = 0, .on_report = std::move(take), .prompt = true});
   replica.observe(*meter_);
 }
 

@@ -123,9 +123,9 @@ void Shares::link(Subject subject, const Terms& terms, bool is_linked) {
 void Shares::restate(FindTerms find) {
   narrower_.clear();
   absl::erase_if(entries_, [&](auto& one) {
-    std::optional<Terms> terms = find(one.second.share.offered);
+    const std::optional<Terms> terms = find(one.second.share.offered);
     if (terms) {
-      link(one.first, one.second.terms = *std::move(terms), true);
+      link(one.first, one.second.terms = *terms, true);
     }
     return !terms;
   });

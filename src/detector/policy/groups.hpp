@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "detector/alerts/rules.hpp"
@@ -19,6 +20,9 @@ namespace tallycast::act {
 enum class BanUnit : std::uint8_t { kHost, kPrefix };
 
 struct Group {
+  /// No response can have this name.
+  static constexpr std::string_view kNoBan{};
+
   std::string name;
   /// The group holds every tracked prefix inside these.
   std::vector<ingest::Prefix> prefixes;
@@ -41,7 +45,7 @@ struct Group {
   std::optional<std::string> response;
   /// The response that diverts all its prefixes once its sum is proved to be over the limit, or empty.
   std::string on_sum;
-  /// Its members' limits are policed. `response` is then that of the bans which follow, or detect::kPolice for none.
+  /// Its members' limits are policed. `response` is then that of the bans which follow, or kNoBan.
   bool polices = false;
   bool polices_sum = false;
   /// What it polices is only counted. That shows what a limit would drop, and is off because it protects nobody. Turn

@@ -87,7 +87,7 @@ Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefi
           .window = rule.window.value_or(rules.window),
           // An address that only the default route holds is a stranger's.
           .may_ban = !rules.config->watch_only() && prefix.length() > 0 && !rules.policy->only_flags(prefix) &&
-                     responses_in(prefix, rules) != std::vector{std::pair(prefix, std::string_view(detect::kPolice))},
+                     responses_in(prefix, rules) != std::vector{std::pair(prefix, Group::kNoBan)},
           .may_ban_prefix = is_whole,
           .has_allowed_part = first_within(rules.policy->allow, prefix) != nullptr,
           .hold = rule.hold,
@@ -145,7 +145,7 @@ bool BanRules::is_one_host(const Prefix& prefix) const {
 Measures BanRules::measures_for(const Prefix& victim) const {
   Measures measures;
   for (const auto& [part, name] : responses_in(victim, *this)) {
-    if (name == detect::kPolice) {
+    if (name == Group::kNoBan) {
       continue;
     }
     const Handling handling = handling_named(name, config->exabgp);

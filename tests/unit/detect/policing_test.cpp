@@ -34,7 +34,7 @@ class Policed {
     }
     for (std::uint16_t nth = 0; nth < kIngresses; ++nth) {
       gates_.emplace_back(rules_.rules().sums);
-      phases_.push_back(kPoliceStep * (random() % (10ms / kPoliceStep)));
+      phases_.emplace_back(kPoliceStep * (random() % (10ms / kPoliceStep)));
       ticks_.push_back({nth, kStart});
     }
     run(400ms + (kPoliceStep * (random() % 100)));
@@ -63,7 +63,7 @@ class Policed {
 
   /// In multiples of kHeldTo.
   [[nodiscard]] double delivered(Key key, Duration from, Duration to) const {
-    return sum(flows_.at(key).passed, from, to) * kStepsInSecond / ((to - from) / kPoliceStep) / kHeldTo;
+    return sum(flows_.at(key).passed, from, to) / std::chrono::duration<double>(to - from).count() / kHeldTo;
   }
   [[nodiscard]] double dropped(Key key, Duration from, Duration to) const {
     return sum(flows_.at(key).dropped, from, to);

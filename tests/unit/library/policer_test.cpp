@@ -1,9 +1,9 @@
 // A Policer and tallycast_admit, as an application uses them. policing_test.cpp checks the shares and their timing.
 #include "tallycast/policer.hpp"
 
+#include "runtime/config/cluster_file.hpp"
 #include "tallycast/aggregator.hpp"
 #include "tallycast/tallycast.h"
-#include "runtime/config/cluster_file.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {

@@ -88,7 +88,8 @@ TEST_F(DropBookTest, DropsOnlyWhatTheLimitCounts) {
 }
 
 TEST_F(DropBookTest, ServesAKindThenItsHostThenItsPrefixThenItsSum) {
-  use(policed_group("host_pps = 1000\npps = 3000\nsum_pps = 5000\nresponse = 'police'\non_sum = 'police'\n"
+  use(
+      policed_group("host_pps = 1000\npps = 3000\nsum_pps = 5000\nresponse = 'police'\non_sum = 'police'\n"
                     "[[group.limit]]\nmatch = {protocol = 'udp'}\nhost_pps = 500"));
   read({sum(52'000), prefix("10.0.0.0/23", 51'000), target("10.0.0.1", 50'300), target("10.0.0.1", 50'000, "udp")});
   EXPECT_THAT(pass("10.0.0.1"), DoubleNear(0.01, 1e-9));
@@ -173,6 +174,7 @@ TEST(PolicingFields, ABanFollowsOnlyWhereTheGroupNamesOne) {
   };
   EXPECT_THAT(bans("pps = 1\nresponse = 'police'"), IsEmpty());
   EXPECT_EQ(bans("pps = 1\nresponse = 'police'\nthen = 'blackhole'").size(), 1);
+  EXPECT_EQ(bans("pps = 1\nresponse = 'police'\n[[response]]\nname = 'police'").size(), 1);
 }
 
 TEST(PolicingFields, RefusesWhatCannotWork) {
