@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <tuple>
 #include <utility>
@@ -44,6 +45,7 @@ constexpr float kMostShareError = 1.0F / 32;
 constexpr float kMostRecordsOfCount = 1024;
 /// More than a tick's frames hold. Counts get ever fewer records as a tick nears this, so huge ones cannot stall it.
 constexpr float kMostRecordsOfSplits = 32'768;
+constexpr std::size_t kSlicedAtOnce = 32;
 /// After a late tick, signals grow back to their full size within 19 ticks, which is before P8 holds again.
 constexpr double kLeastAfforded = 1.0 / 64;
 constexpr double kAffordedGrowth = 1.25;
@@ -316,7 +318,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
                                        room / (Slice::kFixedBytes + record_bytes));
     if (signal_.rank == ordered_frames_) {
       const auto is_heavy = [this](const Record& one) { return one.weight > heavy_; };
-      const std::size_t heavy = rest.size() - std::ranges::partition(rest, is_heavy).size();
+      const std::size_t heavy = Selector::put_first(rest, is_heavy);
       sure_to_go = std::min(heavy, (most_frames - ordered_frames_) * count);
       selector_.put_largest_first(rest.first(heavy), sure_to_go);
     }
@@ -372,16 +374,21 @@ Choice::Terms Signaller::terms(std::size_t most_frames) const {
       .turn = takes_turns ? std::optional(turn) : std::nullopt};
 }
 
-inline void Signaller::add_record(float weight, TickCounts::Bins slice, Key key, Amount amount, std::uint32_t first,
-                                  std::uint32_t first_two) {
+[[gnu::always_inline]] inline void Signaller::add_record(float weight, TickCounts::Bins slice, Key key, Amount amount,
+                                                         std::uint32_t first, std::uint32_t first_two) {
   if (amount.packets <= DatedCounts::kMostPackets) [[likely]] {
     // Made on the stack field by field, it could not be copied without a stall.
     Record& record = records_.emplace_back();
     record.weight = weight;
     record.slice = slice;
     record.word = DatedCounts(key, amount.bytes, amount.packets, first, first_two).word();
-    return;
+  } else {
+    add_huge_records(weight, slice, key, amount, first, first_two);
   }
+}
+
+void Signaller::add_huge_records(float weight, TickCounts::Bins slice, Key key, Amount amount, std::uint32_t first,
+                                 std::uint32_t first_two) {
   const float share = (kMostRecordsOfSplits - static_cast<float>(records_.size())) / 16;
   const float count =
       std::ceil(std::min(amount.packets / DatedCounts::kMostPackets, std::clamp(share, 1.0F, kMostRecordsOfCount)));
@@ -393,83 +400,123 @@ inline void Signaller::add_in_one_bin(float weight, TickCounts::Bins slice, Key 
   add_record(weight, slice, key, amount, back == 2 ? DatedCounts::kParts : 0, back >= 1 ? DatedCounts::kParts : 0);
 }
 
+[[gnu::always_inline]] inline bool Signaller::add_if_even(Key key, const TickCounts::InSlice& in,
+                                                          const KeyLimits::Scale& scale, float& weight) {
+  const Amount all = in.all;
+  const float of_bytes = all.bytes * scale.per_byte;
+  const float of_packets = all.packets * scale.per_packet;
+  weight = std::max(of_bytes, of_packets);
+  if (weight <= 0) {
+    return true;
+  }
+  const auto is_uneven = [all](Amount part) {
+    return std::abs((part.bytes * all.packets) - (part.packets * all.bytes)) >
+           kMostShareError * all.bytes * all.packets;
+  };
+  if (std::min(of_bytes, of_packets) > std::min(kWantedPart * share_, weight / 2) &&
+      (is_uneven(in.first) || is_uneven(in.first_two))) {
+    return false;
+  }
+  const auto parts_of = [&](Amount part) {
+    return in_parts(of_bytes >= of_packets ? part.bytes / all.bytes : part.packets / all.packets);
+  };
+  add_record(weight, {.newest = static_cast<std::uint16_t>(in.newest)}, key, all, parts_of(in.first),
+             parts_of(in.first_two));
+  return true;
+}
+
 std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries,
                                     std::span<const Choice::Ranked> chosen) {
   std::size_t most_bins = kBinsInSlice;
+  // A bit for the last bin of each slice that put_in_slice() has given.
+  std::uint32_t slices = 0;
+  // The steps of one key wait for each other, so each is taken for many keys before the next.
+  std::array<Choice::Ranked, kSlicedAtOnce> waiting;
+  std::array<TickCounts::InSlice, kSlicedAtOnce> sliced;
+  std::size_t count = 0;
+  const auto add_waiting = [&] {
+    for (std::size_t nth = 0; nth < count; ++nth) {
+      const Key key = entries[waiting[nth].position].key;
+      if (float weight = 0; sliced[nth].newest != TickCounts::InSlice::kNoSlice &&
+                            add_if_even(key, sliced[nth], variable.limits.scale_of(key), weight)) {
+        slices |= 1U << sliced[nth].newest;
+      } else {
+        most_bins = std::max(most_bins, add_split(variable, key, waiting[nth]));
+      }
+    }
+    count = 0;
+  };
   records_.clear();
   for (const Choice::Ranked& one : chosen) {
-    const auto& [key, counts] = entries[one.position];
     if (const auto [bins, newest] = variable.counts.bins_if_lone(one.position); bins == 1 && one.weight > 0) {
+      const auto& [key, counts] = entries[one.position];
       const std::size_t back = newest % kBinsInSlice;
       most_bins = std::max(most_bins, newest - back + kBinsInSlice);
       add_in_one_bin(one.weight, {.newest = static_cast<std::uint16_t>(newest - back)}, key,
                      {static_cast<float>(counts.bytes), static_cast<float>(counts.packets)}, back);
       continue;
     }
-    const auto [by_bin, across_bins] = variable.counts.split(one.position);
-    most_bins = std::max(most_bins, by_bin.size());
-    for (std::size_t newest = 0; newest < by_bin.size(); newest += kBinsInSlice) {
-      add_records(key, {.newest = static_cast<std::uint16_t>(newest)}, by_bin.subspan(newest, kBinsInSlice),
-                  variable.limits);
-    }
-    for (const auto& [bins, amount] : across_bins) {
-      // Each weighs as much as its whole key, so that a key with many intervals lacks no more than the cut.
-      add_record(one.weight, bins, key, amount, 0, 0);
+    waiting[count] = one;
+    variable.counts.put_in_slice(one.position, sliced[count]);
+    if (++count == kSlicedAtOnce) {
+      add_waiting();
     }
   }
+  add_waiting();
   if (variable.limits.sums().size() > 0) {
     for (Record& record : records_) {
       const Key key = DatedCounts(record.word).key();
       record.word += raw(variable.limits.in_signal(key)) - raw(key);
     }
   }
-  return (most_bins / kBinsInSlice) + variable.counts.dating().intervals;
+  for (std::size_t newest = 0; newest < std::min<std::size_t>(most_bins, 32); newest += kBinsInSlice) {
+    slices &= ~(std::uint32_t{1} << newest);
+  }
+  return (most_bins / kBinsInSlice) + std::popcount(slices) + variable.counts.dating().intervals;
+}
+
+std::size_t Signaller::add_split(Variable& variable, Key key, Choice::Ranked one) {
+  const auto [by_bin, across_bins] = variable.counts.split(one.position);
+  for (std::size_t newest = 0; newest < by_bin.size(); newest += kBinsInSlice) {
+    add_records(key, {.newest = static_cast<std::uint16_t>(newest)}, by_bin.subspan(newest, kBinsInSlice),
+                variable.limits);
+  }
+  for (const auto& [bins, amount] : across_bins) {
+    // Each weighs as much as its whole key, so that a key with many intervals lacks no more than the cut.
+    add_record(one.weight, bins, key, amount, 0, 0);
+  }
+  return by_bin.size();
 }
 
 void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amount> bins, const KeyLimits& limits) {
   const Amount first = bins[2];
   const Amount first_two{first.bytes + bins[1].bytes, first.packets + bins[1].packets};
   const Amount all{first_two.bytes + bins[0].bytes, first_two.packets + bins[0].packets};
-  const KeyLimits::Scale& scale = limits.scale_of(key);
-  const float of_bytes = all.bytes * scale.per_byte;
-  const float of_packets = all.packets * scale.per_packet;
-  const float weight = std::max(of_bytes, of_packets);
-  if (weight <= 0) {
-    return;
-  }
-  const auto is_uneven = [&all](const Amount& part) {
-    return std::abs((part.bytes * all.packets) - (part.packets * all.bytes)) >
-           kMostShareError * all.bytes * all.packets;
-  };
-  if (std::min(of_bytes, of_packets) > std::min(kWantedPart * share_, weight / 2) &&
-      (is_uneven(first) || is_uneven(first_two))) {
+  if (float weight = 0; !add_if_even(key, {slice.newest, first, first_two, all}, limits.scale_of(key), weight)) {
     for (std::uint32_t back = 0; back < kBinsInSlice; ++back) {
       if (const Amount& bin = bins[back]; bin.bytes + bin.packets > 0) {
         add_in_one_bin(weight, slice, key, bin, back);
       }
     }
-    return;
   }
-  const float Amount::* const counter = of_bytes >= of_packets ? &Amount::bytes : &Amount::packets;
-  add_record(weight, slice, key, all, in_parts(first.*counter / all.*counter),
-             in_parts(first_two.*counter / all.*counter));
 }
 
 void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,
                         std::vector<Slice>& slices) const {
   const std::span<Record> taken = rest.first(count);
   rest = rest.subspan(count);
-  if (!std::ranges::is_sorted(taken, {}, &Record::slice)) {
-    std::ranges::sort(taken, {}, &Record::slice);
-  }
   // The labels follow the records, and must not move them.
   records.reserve(count * (DatedCounts::kBytes + kLongestTargetLabel));
   records.resize(count * DatedCounts::kBytes);
   slices.clear();
   for (std::size_t begin = 0, end = 0; begin < count; begin = end) {
     const std::size_t labels = records.size();
-    for (; end < count && taken[end].slice == taken[begin].slice; ++end) {
-      store<DatedCounts::kBytes>(&records[end * DatedCounts::kBytes], taken[end].word);
+    // The slices are few, and sorting by them would mispredict at every other record.
+    const auto slice = std::bit_cast<std::uint32_t>(taken[begin].slice);
+    const auto is_alike = [slice](const Record& one) { return std::bit_cast<std::uint32_t>(one.slice) == slice; };
+    end += Selector::put_first(taken.subspan(begin), is_alike);
+    for (std::size_t at = begin; at < end; ++at) {
+      store<DatedCounts::kBytes>(&records[at * DatedCounts::kBytes], taken[at].word);
     }
     for (std::size_t at = begin; !names.empty() && at < end; ++at) {
       names.label(DatedCounts(taken[at].word).key(), at - begin, records);
