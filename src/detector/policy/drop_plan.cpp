@@ -97,8 +97,8 @@ void follow_groups(DropPlan& plan, const Prefix& prefix, const Policy& policy) {
   const auto group_of = [&](const Prefix& part) { return policy.groups.deciding(Group::Setting::kResponse, part); };
   for (const auto& [part, group] : uniform_parts(policy.groups.index(Group::Setting::kResponse), prefix, group_of)) {
     // Such a part counts for another limit, or for none.
-    if (std::ranges::any_of(plan.rules, [&part = part](const ingest::DropRule& rule) {
-          return std::ranges::any_of(rule.except, [&](const Prefix& hole) { return hole.contains(part); });
+    if (std::ranges::any_of(plan.rules, [&inner = part](const ingest::DropRule& rule) {
+          return std::ranges::any_of(rule.except, [&](const Prefix& hole) { return hole.contains(inner); });
         })) {
       continue;
     }
