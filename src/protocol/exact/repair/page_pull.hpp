@@ -1,6 +1,7 @@
 // Fetching the numbered pages of a snapshot or a rollup, in the room that live traffic leaves on the link.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -27,6 +28,9 @@ class PullPace {
 
   /// It never falls below this rate, which the link is known to be meant for, unless nearly all is lost.
   void set_least_rate(double pages_per_s) { least_rate_ = pages_per_s; }
+
+  /// Before the first loss: the link is known to carry so many pages in a round trip.
+  void start_from(double pages) { window_ = starting_ ? std::max(window_, pages) : window_; }
 
   void sample(Duration round_trip, Time now);
   /// These two take the time at which the page was asked for.

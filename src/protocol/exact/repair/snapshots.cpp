@@ -23,6 +23,8 @@ constexpr Duration kBetweenImages = 20ms;
 /// A neighbour may never catch up.
 constexpr Duration kNeighbourPatience = 2s;
 constexpr double kPagesServedAtOnce = 2048;
+/// A link is meant to carry half as much again as the stream.
+constexpr double kFirstShareOfStream = 0.5;
 /// A server is left after this many timeouts of silence, before it has sent a page and after.
 constexpr int kTimeoutsForImage = 4;
 constexpr int kTimeoutsForPage = 12;
@@ -161,7 +163,7 @@ Time SnapshotClient::poll(bool wanted, Time now, std::optional<NodeId> server) {
       pace_ = {};
     }
     ++attempts_;
-    transfer_.emplace(Transfer{server ? *server : choose_server(), now, PagePull(pace_)});
+    transfer_.emplace(Transfer{server ? *server : choose_server(), now, PagePull(pace_), context_->metrics.held_bytes});
   }
   if (!transfer_) {
     return wanted ? due_ : kNever;
@@ -248,6 +250,11 @@ std::optional<Buffer> SnapshotClient::on_page(NodeId from, const SnapshotPage& p
   Transfer& transfer = *transfer_;
   if (transfer.image == 0 && page.image != last_image_ && page.image_bytes > 0) {
     hear(transfer, now);
+    // Between regions, so much would be published while the pull gathered speed that it could not all be held.
+    const double held = static_cast<double>(context_->metrics.held_bytes) - static_cast<double>(transfer.held_bytes);
+    const std::chrono::duration<double> path = context_->places.round_trip(context_->self, from);
+    pace_.start_from(kFirstShareOfStream * held / SnapshotPage::kDataBytes *
+                     (path / std::max(now - transfer.began, timers::kPullStep)));
     transfer.image = page.image;
     transfer.bytes.resize(page.image_bytes);
     transfer.have.resize(pages_in(page.image_bytes));

@@ -99,6 +99,8 @@ class SnapshotClient {
     NodeId server{};
     Time began;
     PagePull pull;
+    /// The node's early updates by then.
+    std::uint64_t held_bytes = 0;
     /// When the server last answered.
     std::optional<Time> heard;
     std::uint64_t image = 0;

@@ -314,6 +314,8 @@ Time Digests::poll(const BlockDigest& head, Time now) {
   for (Block& block : blocks_) {
     if (block.has_changed && block.voice == Voice::kListening && now < block.due) {
       block.due = std::min(block.due, now + kTakeoverStep);
+    } else if (block.has_changed && is_alone_ && now < block.sent + timers::kLoneDigests) {
+      block.due = block.sent + timers::kLoneDigests;
     } else if (std::exchange(block.has_changed, false)) {
       block.due = review(block, now);
     }
