@@ -150,6 +150,20 @@ TEST_P(RegionShapeRules, ARegionThatLosesItsCoreTurnsToTheNearestAndReturns) {
   sim.finish();
 }
 
+TEST_P(RegionRules, AnEmptyWitnessPullsItsSnapshotAtHalfThePaceOfTheStreamFromTheStart) {
+  OnAMap sim = on_the_world(40);
+  settle(sim);
+  sim.crash(kW2, Fate::kEmpty);
+  sim.run_for(1500ms);
+  const auto pages = count(sim, of_kind({Kind::kSnapshotPage}) & to({kW2}));
+  sim.hosts.start(kW2);
+  sim.require("send a snapshot", 1s, [&] { return *pages > 20; });
+  sim.run_for(86ms);
+  demand(*pages > 300, "P10", "only {} pages come in the first round trip", *pages);
+  sim.require("recover", 2s, [&] { return sim.is_ready(); });
+  EXPECT_EQ(sim.hosts.process(kW2).status().metric("snapshots_installed"), 1U);
+}
+
 /// The far region has one witness, which must fetch two seconds of the other's updates, and a replica that takes them.
 TEST_P(RegionRules, ARegionRepairsFromAFarOneInThreeRoundTrips) {
   const Map map{{{2, 2, 1}, {1, 1, 1}}, {500}};
