@@ -53,7 +53,8 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
             const Handling handling = ban_rules.handling_of(prefix);
             return handling.diverts ? "" : handling.response;
           },
-          travel_of(*settings)};
+          travel_of(*settings),
+          [settings](const ingest::Prefix& prefix) { return settings->policy.may_police(prefix); }};
 }
 
 }  // namespace tallycast::act

@@ -49,6 +49,8 @@ class Coordinator {
     std::function<std::string(const ingest::Prefix&)> dropping_response = [](const ingest::Prefix&) { return ""; };
     /// As Crew::configure().
     Duration travel{};
+    /// Whether the rules police any of its addresses. Actors do not know when they do, so it can always be unbanned.
+    std::function<bool(const ingest::Prefix&)> may_be_policed = [](const ingest::Prefix&) { return false; };
   };
   using Notification = act::Notification;
   /// What the outputs have yet to confirm.

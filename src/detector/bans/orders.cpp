@@ -331,7 +331,7 @@ CommandResult Coordinator::unban(const Command& command, bool knows_all, Time no
       });
   // One out of reach may enforce a ban that this one lacks.
   const bool may_have_ban = !knows_all && (!rules_.veto(prefix, {}) || rules_.is_undecided(prefix, {}));
-  if (!has_ban && !gives_up && !may_have_ban) {
+  if (!has_ban && !gives_up && !may_have_ban && !rules_.may_be_policed(prefix)) {
     const auto near = std::ranges::find_if(plan_.bans, [&](const auto& ban) {
       return ban.first.prefix && (ban.first.prefix->contains(prefix) || prefix.contains(*ban.first.prefix));
     });

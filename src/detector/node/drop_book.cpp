@@ -72,7 +72,8 @@ ingest::DropTable DropBook::table(Time now) {
     }
     const bool is_dry = one.plan->terms->is_dry;
     one.policed = now;
-    one.shown = {one.plan->prefix, one.plan->rule, share.offered.rate, share.limit, pass, is_dry, one.shown.dropped};
+    one.latest = {one.plan->prefix, one.plan->rule, share.offered.rate, share.limit, pass, is_dry};
+    one.worst = pass < one.worst.pass || is_dry != one.worst.is_dry ? one.latest : one.worst;
     for (const ingest::DropRule& rule : one.plan->rules) {
       ingest::DropRule& placed = table.rules.emplace_back(rule);
       placed.id = one.id + (is_dry ? 1 : 0);
@@ -94,7 +95,7 @@ void DropBook::count(const ingest::DropCounts& dropped, Time now) {
   absl::erase_if(cases_, [&](auto& entry) {
     Case& one = entry.second;
     for (auto found = dropped.lower_bound(one.id); found != dropped.upper_bound(one.id + 1); ++found) {
-      one.shown.dropped += found->second;
+      one.dropped += found->second;
     }
     return now > one.over + (one.policed == Time::min() ? kCaseCounted : kept) && !shares_.has(entry.first);
   });
@@ -107,7 +108,11 @@ PoliceReport DropBook::report(Time now) const {
     const bool is_over = now < one.over + police::kReadingLasts;
     over += is_over ? 1 : 0;
     if (one.policed != Time::min()) {
-      report.add(one.shown, now <= one.policed + (2 * kTableRenewed));
+      const bool is_active = now <= one.policed + (2 * kTableRenewed);
+      PolicedSubject& shown = report.subjects.emplace_back(is_active ? one.latest : one.worst);
+      shown.dropped = one.dropped;
+      shown.is_active = is_active;
+      report.active += is_active ? 1 : 0;
     }
     if (is_over && one.plan && !one.plan->terms && report.problems.empty()) {
       report.problems.push_back(fmt::format("{} is over the limit of '{}', but is not policed, because {}.",

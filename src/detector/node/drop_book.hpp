@@ -38,7 +38,10 @@ class DropBook {
     /// When a meter last had it over its limit, and when it last lost packets.
     Time over;
     Time policed = Time::min();
-    PolicedSubject shown;
+    /// As it last was, and at its worst.
+    PolicedSubject latest;
+    PolicedSubject worst;
+    Counts dropped;
   };
 
   void restate();

@@ -189,6 +189,14 @@ bool Policy::polices(const Prefix& prefix) const {
   return group != nullptr && group->polices;
 }
 
+bool Policy::may_police(const Prefix& prefix) const {
+  const auto overlaps = [&](const Prefix& other) { return other.contains(prefix) || prefix.contains(other); };
+  return std::ranges::any_of(targets.applying_to(prefix), &TargetRule::names_police) ||
+         std::ranges::any_of(groups, [&](const Group& group) {
+           return (group.polices || group.polices_sum) && std::ranges::any_of(group.prefixes, overlaps);
+         });
+}
+
 bool Policy::polices() const {
   return targets.policing() > 0 ||
          std::ranges::any_of(groups, [](const Group& group) { return group.polices || group.polices_sum; });

@@ -32,6 +32,8 @@ struct Policy {
   [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;
   /// Whether the group that decides the prefix's response polices.
   [[nodiscard]] bool polices(const ingest::Prefix& prefix) const;
+  /// Whether a policed kind is limited for the prefix, or a group that polices has any part of it.
+  [[nodiscard]] bool may_police(const ingest::Prefix& prefix) const;
   /// Whether any limit is policed.
   [[nodiscard]] bool polices() const;
   [[nodiscard]] BanUnit unit_of(const ingest::Prefix& tracked) const;

@@ -21,12 +21,6 @@ void add_counts(Json& sum, const Json& more) {
 
 }  // namespace
 
-void PoliceReport::add(PolicedSubject subject, bool is_active) {
-  subjects.push_back(std::move(subject));
-  subjects.back().is_active = is_active;
-  active += is_active ? 1 : 0;
-}
-
 void PoliceReport::keep_largest() {
   std::ranges::sort(subjects, {}, [](const PolicedSubject& one) { return std::pair(!one.is_active, one.pass); });
   subjects.resize(std::min(subjects.size(), kMostListed));

@@ -36,7 +36,6 @@ struct PoliceReport {
   std::vector<PolicedSubject> subjects;
   std::vector<std::string> problems;
 
-  void add(PolicedSubject subject, bool is_active);
   /// Leaves the active ones first, and among them those that lose the most.
   void keep_largest();
   void add_to(NodeStatus& status) const;
