@@ -59,10 +59,11 @@ std::string spread_of(std::vector<Duration> times) {
 /// New at each run. The nth most busy of uneven keys has one nth of the adds of the first.
 std::vector<Key> random_keys(std::size_t count, bool is_uneven) {
   std::mt19937_64 random(std::random_device{}());
+  const double bits = std::log2(kKeys);
   std::vector<Key> keys(count);
   std::ranges::generate(keys, [&] {
-    const auto part = std::generate_canonical<double, 53>(random);
-    const auto rank = static_cast<std::uint64_t>(is_uneven ? std::pow(kKeys, part) : kKeys * part);
+    const double part = static_cast<double>(random() >> 32U) / 0x1p32;
+    const auto rank = static_cast<std::uint64_t>(is_uneven ? std::exp2(part * bits) : kKeys * part);
     return Key{static_cast<std::uint32_t>(rank * 1'000'003 % kKeys)};
   });
   return keys;
@@ -148,17 +149,17 @@ class Rig {
     return text;
   }
 
-  /// Millions a second, with each thread going as fast as it can, and then the cores that the replica's fast thread
-  /// takes for 60 million.
+  /// How many of 60 million a second the threads add, on how many more cores for the whole cluster. Then each goes as
+  /// fast as it can.
   std::string add() {
     std::string text = "adds, million/s:";
     for (const bool is_uneven : {true, false}) {
-      const double most = add_for(1s, is_uneven, 1e12).first;
-      check_totals();
       const auto [paced, cores] = add_for(1s, is_uneven, 60e6);
       const Duration drained = time_of([&] { check_totals(); });
-      text += fmt::format(" {} {:.0f}, paced {:.0f} on {:.2f} cores, read after {:.1f} s;",
-                          is_uneven ? "uneven" : "even", most, paced, cores, in_ms(drained) / 1000);
+      const double most = add_for(1s, is_uneven, 1e12).first;
+      check_totals();
+      text += fmt::format(" {} {:.1f} of 60 on {:.2f} cores, read after {:.1f} s, flat out {:.0f};",
+                          is_uneven ? "uneven" : "even", paced, cores, in_ms(drained) / 1000, most);
     }
     return text;
   }
