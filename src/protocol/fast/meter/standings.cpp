@@ -50,8 +50,8 @@ void include(SignalHealth& all, const SignalHealth& some) {
 bool Standings::admit(const SumsFrame& frame, Duration age, const SignalArrival& arrival) {
   Source& source = sources_[arrival.publisher];
   const Time made = arrival.now - age;
-  const bool is_new_run = frame.began_us != source.began_us;
-  if (is_new_run ? made <= source.made : frame.number + kFramesKept <= source.number) {
+  const bool is_new_run = frame.began_us != source.began_us || frame.number + kFramesKept <= source.number;
+  if (is_new_run && made <= source.made) {
     return false;
   }
   if (!is_new_run && frame.number <= source.number) {
@@ -77,6 +77,7 @@ bool Standings::admit(const SumsFrame& frame, Duration age, const SignalArrival&
   if (const Duration delay = age - (*map_)[arrival.region].path; delay > timers::kLateSignal) {
     source.late.note(delay, arrival.now);
   }
+  has_newcomer_ = has_newcomer_ || (is_new_run && frame.made.time_us - frame.began_us < timers::kTooOld / 1us);
   source.began_us = frame.began_us;
   source.number = frame.number;
   return true;
