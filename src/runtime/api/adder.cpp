@@ -280,7 +280,7 @@ void Adder::collect_packed(const TakePacked& take) {
           std::span(queue_).subspan(at & mask_, std::min(head - at, queue_.size() - (at & mask_)));
       if (const std::size_t count = before_mark(rest); count > 0) {
         take({rest.first(count), wide_}, collected_mark_);
-        tail_.store(at += count, std::memory_order_release);
+        at += count;
       } else {
         const Counts times = PackedAdds{rest, wide_}[0].counts;
         collected_mark_ = {std::bit_cast<Time>(times.bytes), std::bit_cast<Time>(times.packets)};

@@ -20,23 +20,14 @@ constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
 /// Otherwise a late tick would take memory for all of its backlog, and so make the next one later still.
 constexpr std::size_t kMostHookedAdds = std::size_t{1} << 19U;
 constexpr std::size_t kTicksQueued = 8;
-/// For a variable whose light adds have overflowed the usual queue. It takes 24 MiB.
-constexpr std::size_t kMostEndedOfSpray = std::size_t{1} << 20U;
-/// An adder with this many in a tick is collected between ticks too, and its adds are combined.
-constexpr std::size_t kAddsOfBusyAdder = std::size_t{1} << 15U;
-/// Combining must spare the tick one add in so many, or the adder does without it for so many collections.
-constexpr std::size_t kLeastSpared = 8;
-constexpr unsigned kRestOfCombining = 15;
-/// The edges of the bins may move a little before the tick ends.
-constexpr Duration kClearOfEdge = std::chrono::microseconds(100);
 
 Period until(Time now, Period period) {
   return {std::min({period.from, period.to, now}), std::min(std::max(period.from, period.to), now)};
 }
 
 /// It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
-std::unique_ptr<Adder> make_ended(std::uint32_t keys, bool is_long) {
-  return std::make_unique<Adder>(keys, is_long ? kMostEndedOfSpray : std::min(kTicksQueued * keys, kMostEnded), nullptr,
+std::unique_ptr<Adder> make_ended(std::uint32_t keys) {
+  return std::make_unique<Adder>(keys, std::min(kTicksQueued * keys, kMostEnded), nullptr,
                                  keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched);
 }
 
@@ -52,7 +43,7 @@ TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast
 
 void TickSource::grow(std::uint32_t variable, std::uint32_t keys, const std::function<void()>& also) {
   // Memory is taken and given back on the caller's thread.
-  std::unique_ptr<Adder> ended = fast_->publishes() ? nullptr : make_ended(keys, variables_[variable].has_long_queue);
+  std::unique_ptr<Adder> ended = fast_->publishes() ? nullptr : make_ended(keys);
   fast_->run([&] {
     also();
     Variable& grown = variables_[variable];
@@ -81,11 +72,7 @@ Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue, Lanes l
   };
   auto made = std::make_unique<Adder>(variables_[variable].keys, queue, collect_if_hooked);
   Adder& adder = *made;
-  auto combiner = std::make_unique<Combiner>();
   fast_->run([&] {
-    if (!combiner_) {
-      combiner_.swap(combiner);
-    }
     adder.grow(keys(variable));
     sources_.push_back({variable, std::move(made), Clock::now(), lanes});
   });
@@ -170,25 +157,15 @@ void TickSource::anticipate() const {
   }
 }
 
-bool TickSource::Source::is_busy() const { return std::max(adds, adds_before) >= kAddsOfBusyAdder; }
-
-bool TickSource::has_unmarked() const {
-  return !std::ranges::all_of(sources_, [](const Source& source) { return source.adder->is_marked(); });
-}
-
-/// A busy adder's queue would not last a whole tick.
 bool TickSource::has_undated() const {
-  return !waits_ && !stopped_ && (has_unmarked() || std::ranges::any_of(sources_, &Source::is_busy));
+  return !waits_ && !stopped_ &&
+         !std::ranges::all_of(sources_, [](const Source& source) { return source.adder->is_marked(); });
 }
 
 void TickSource::collect_undated(Time now) {
-  if (has_unmarked()) {
-    call_hooks(now, now);
-  }
-  // Work that began now would make the tick late.
-  const bool is_tick_near = now > last_due_ + tick_length_ - (kBin / 2);
+  call_hooks(now, now);
   for (Source& source : sources_) {
-    if (!source.adder->is_marked() || (source.is_busy() && !is_tick_near)) {
+    if (!source.adder->is_marked()) {
       collect(source);
     }
   }
@@ -199,39 +176,12 @@ void TickSource::collect_undated(Time now) {
 void TickSource::collect(Source& source) {
   const Time last = std::exchange(source.collected, Clock::now());
   Time now = source.collected;
-  std::size_t combined = 0;
-  const auto give = [&](PackedAdds adds, Period passed) { add_to_tick(source, adds, passed); };
-  const auto take = [&](PackedAdds adds, std::optional<Period> marked) {
-    now = marked && marked->to <= now ? now : Clock::now();
-    const Period passed = until(now, marked.value_or(Period{last, now}));
-    source.adds += adds.size();
-    if (source.is_busy() && source.rests == 0) {
-      const Time end = ticker_->end_of_bin(passed.to, now);
-      combiner_->add(adds, passed, {end - kBin + kClearOfEdge, end - kClearOfEdge}, std::cref(give));
-      combined += adds.size();
-    } else {
-      give(adds, passed);
-    }
+  const auto take = [&](PackedAdds adds, std::optional<Period> passed) {
+    now = passed && passed->to <= now ? now : Clock::now();
+    ticker_->add(source.variable, adds, until(now, passed.value_or(Period{last, now})), source.lanes);
   };
   // A copy of it would be allocated.
   source.adder->collect_packed(std::cref(take));
-  if (combined > 0) {
-    source.rests = combiner_->finish(std::cref(give)) > combined - (combined / kLeastSpared) ? kRestOfCombining : 0;
-  } else if (source.rests > 0) {
-    --source.rests;
-  }
-}
-
-/// A fast thread that publishes thins a spray by itself.
-void TickSource::add_to_tick(const Source& source, PackedAdds adds, Period passed) {
-  ticker_->add(source.variable, adds, passed, source.lanes);
-  if (!fast_->publishes() && ticker_->signaller().counts(source.variable).room(Ticker::kMostAdds) == 0) {
-    ticker_->signaller().thin(source.variable, [&variable = variables_[source.variable]](std::span<const Entry> light) {
-      variable.ended->add(light);
-      variable.spilled += light.size();
-    });
-    fast_->interrupt_turn();
-  }
 }
 
 void TickSource::call_hooks(Time due, Time now) {
@@ -252,7 +202,6 @@ void TickSource::call_hooks(Time due, Time now) {
 
 void TickSource::on_due(Time due, Time now) {
   const bool waits = waits_ && !stopped_;
-  tick_length_ = due - std::exchange(last_due_, due);
   call_hooks(due, now);
   if (waits) {
     due_waits_ = true;
@@ -284,7 +233,6 @@ void TickSource::signal_tick() {
                           std::max(collected_until_, signalled_until_.load()) < Clock::now() - timers::kTooOld;
   for (Source& source : sources_) {
     collect(source);
-    source.adds_before = std::exchange(source.adds, 0);
   }
   dated_.run();
   for (std::uint32_t index = 0; index < variable_count_; ++index) {
@@ -306,11 +254,7 @@ void TickSource::signal_tick() {
   }
   fast_->flush();
   for (std::uint32_t index = 0; index < variable_count_; ++index) {
-    Variable& variable = variables_[index];
-    variable.ended->add(ticker_->signaller().ended(index));
-    if (std::exchange(variable.spilled, 0) > 2 * kMostEnded) {
-      variable.wants_long_queue = true;
-    }
+    variables_[index].ended->add(ticker_->signaller().ended(index));
   }
   ended_until_ = collected_until_;
 }
@@ -326,11 +270,8 @@ std::optional<TickSource::Due> TickSource::take_due() {
 Time TickSource::take_counts(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
   const Time until = ended_until_;
   for (std::uint32_t index = 0; index < variable_count_; ++index) {
-    Variable& variable = variables_[index];
-    if (variable.wants_long_queue && !std::exchange(variable.has_long_queue, true)) {
-      grow(index, variable.keys);
-    }
-    variable.ended->collect([&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
+    variables_[index].ended->collect(
+        [&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
   }
   return until;
 }

@@ -10,7 +10,6 @@
 #include <thread>
 #include <vector>
 
-#include "protocol/fast/ingress/combiner.hpp"
 #include "runtime/threads/audience.hpp"
 #include "runtime/threads/fast_thread.hpp"
 #include "tallycast/adder.hpp"
@@ -82,22 +81,11 @@ class TickSource final : private Ticker::Host {
     std::unique_ptr<Adder> adder;
     Time collected;
     Lanes lanes = Lanes::kBoth;
-    /// Its adds in this tick and in the one before.
-    std::size_t adds = 0;
-    std::size_t adds_before = 0;
-    /// For so many more collections, its adds are not worth combining.
-    unsigned rests = 0;
-
-    [[nodiscard]] bool is_busy() const;
   };
   struct Variable {
     std::atomic<std::uint32_t> keys{0};
     /// Null where the fast thread publishes.
     std::unique_ptr<Adder> ended;
-    /// The light adds that this tick has left there. The fast thread wants a longer queue once they have been many.
-    std::size_t spilled = 0;
-    std::atomic<bool> wants_long_queue{false};
-    bool has_long_queue = false;
     Highest sampling;
     Highest largest_sample;
     std::atomic<bool> omits{false};
@@ -117,9 +105,7 @@ class TickSource final : private Ticker::Host {
 
   bool leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed);
   void call_hooks(Time due, Time now);
-  [[nodiscard]] bool has_unmarked() const;
   void collect(Source& source);
-  void add_to_tick(const Source& source, PackedAdds adds, Period passed);
   void signal_tick();
 
   FastThread* fast_;
@@ -148,11 +134,6 @@ class TickSource final : private Ticker::Host {
   /// The fast thread's.
   std::vector<Source> sources_;
   std::vector<Hook> hooks_;
-  /// Only once there is an adder.
-  std::unique_ptr<Combiner> combiner_;
-  /// When the last tick was due, and how long after the one before.
-  Time last_due_;
-  Duration tick_length_{};
   /// Nothing says since when the counts of a hook's first call have gathered, so those get no time.
   Time hooked_at_;
   bool stopped_ = false;
