@@ -6,6 +6,7 @@ and each has a replica of its own. Every flood hits a new host, beside a neighbo
 """
 
 import argparse
+import json
 import math
 import os
 import random
@@ -15,11 +16,13 @@ import sys
 import tempfile
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 BUILD = Path(__file__).resolve().parents[2] / "build/release"
 PORTS = range(4)
+# For each port. A sender that has no time to spare makes a flood that keeps changing its size.
+SENDERS = range(4)
 PREFIX, NEIGHBOUR = "240.0.0.0/16", "240.0.255.1"
 WINDOW_MS, FLOOD_MS, PAUSE_MS, STAY_MS = 20, 200, 20, 35
 PORT = """
@@ -53,7 +56,7 @@ class Flood:
     times: float
     start_ms: int
     moves: bool
-    sent: int = 0
+    sent: list[int] = field(default_factory=lambda: [0] * FLOOD_MS)
     arrived: list[int] = field(default_factory=lambda: [0] * FLOOD_MS)
 
     def streams(self, limit: int) -> list[tuple[int, float, int, int]]:
@@ -81,22 +84,25 @@ def play(options: argparse.Namespace) -> None:
     floods = []
     for nth in range(options.floods):
         moves = nth % 4 == 3
-        # One port's sender cannot make the largest floods alone.
+        # One port's senders cannot make the largest floods alone.
         times = {0: 2, 1: 100}.get(nth % 20, 2 * (12 if moves else 50) ** random.random())
         start_ms = 200 + nth * (FLOOD_MS + PAUSE_MS) + random.randrange(10)
         floods.append(Flood(f"240.0.{nth // 250}.{1 + nth % 250}", times, start_ms, moves))
     end_ms = floods[-1].start_ms + FLOOD_MS
-    streams = [(flood, *stream) for flood in floods for stream in flood.streams(options.limit)]
+    streams = [(flood, sender, *one) for flood in floods for one in flood.streams(options.limit) for sender in SENDERS]
     lines = [f"out{port} {NEIGHBOUR} {options.limit / 2 / len(PORTS)} 0 {end_ms}" for port in PORTS]
-    for flood, port, rate, start, end in streams:
-        lines.append(f"out{port} {flood.address} {rate} {flood.start_ms + start} {flood.start_ms + end}")
+    for flood, sender, port, rate, start, end in streams:
+        times_ms = f"{flood.start_ms + start} {flood.start_ms + end}"
+        lines.append(f"out{port}/{sender} {flood.address} {rate / len(SENDERS)} {times_ms}")
     output = subprocess.check_output([options.tool, "sink"], input="\n".join(lines), text=True)
     counts = [list(map(int, line.split())) for line in output.splitlines()]
-    for (flood, _, _, start, _), (sent, *arrived) in zip(streams, counts[len(PORTS) :]):
-        flood.sent += sent
-        for at, count in enumerate(arrived, start):
-            flood.arrived[at] += count
-    offered = [flood.sent * 1000 / FLOOD_MS / options.limit for flood in floods]
+    for (flood, _, _, _, start, _), line in zip(streams, counts[len(PORTS) :]):
+        for at, (sent, arrived) in enumerate(zip(line[::2], line[1::2]), start):
+            flood.sent[at] += sent
+            flood.arrived[at] += arrived
+    if options.record:
+        options.record.write_text(json.dumps(list(map(asdict, floods))))
+    offered = [sum(flood.sent) * 1000 / FLOOD_MS / options.limit for flood in floods]
     print(f"{len(floods)} floods of {min(offered):.1f} to {max(offered):.1f} times the limit")
     held = [flood.held_after_ms(options.limit) for flood in floods]
     print(f"held after: p50 {statistics.median(held):.0f} ms, p99 {percentile(held, 0.99)} ms, worst {max(held)} ms")
@@ -105,8 +111,8 @@ def play(options: argparse.Namespace) -> None:
         low, middle, high = (percentile(windows, share) for share in (0.01, 0.5, 0.99))
         whole = f"{min(windows):.2f} to {max(windows):.2f}"
         print(f"delivered from 50 ms on, {name}: p1 {low:.2f}, p50 {middle:.2f}, p99 {high:.2f}, all {whole}")
-    sent = sum(line[0] for line in counts[: len(PORTS)])
-    print(f"the neighbour lost {sent - sum(sum(line[1:]) for line in counts[: len(PORTS)])} of {sent} packets")
+    sent, arrived = (sum(sum(line[first::2]) for line in counts[: len(PORTS)]) for first in (0, 1))
+    print(f"the neighbour lost {sent - arrived} of {sent} packets")
 
 
 def measure(options: argparse.Namespace, folder: Path) -> None:
@@ -159,6 +165,7 @@ def main() -> None:
     parser.add_argument("--floods", type=int, default=100)
     parser.add_argument("--limit", type=int, default=20_000, help="packets a second for each host")
     parser.add_argument("--capture", choices=("auto", "xdp"), default="auto")
+    parser.add_argument("--record", type=Path, help="a file for each flood's packets by the millisecond, as JSON")
     parser.add_argument("--status", action="store_true", help="show the cluster's status afterwards")
     parser.add_argument("more", nargs="*", help="options for `tallycast up`, after --")
     options = parser.parse_args()

@@ -1,7 +1,8 @@
 // Sends timed streams of UDP packets into a router, and counts what comes out. measure.py makes the network.
 //
 // Each line of the input is a stream: INTERFACE ADDRESS PACKETS_A_SECOND FROM_MS TO_MS. For each, a line of the output
-// has the packets that were sent, and then how many arrived of those that were sent in each millisecond.
+// has two numbers for each millisecond: the packets that were sent in it, and how many of those arrived.
+// Each INTERFACE has a thread, and names such as "out0/1" and "out0/2" give it several.
 #include <arpa/inet.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
@@ -36,8 +37,9 @@ struct Stream {
   unsigned from_ms = 0;
   unsigned to_ms = 0;
   /// Those that were sent, and those too that the sender was too late for.
-  std::uint64_t sent = 0;
   std::uint64_t done = 0;
+  /// By millisecond.
+  std::vector<int> sent;
   std::vector<unsigned> arrived;
 };
 
@@ -95,7 +97,7 @@ void send_streams(const Descriptor& socket, const std::vector<Stream*>& streams,
       std::array<mmsghdr, kBurst> burst{};
       burst.fill({.msg_hdr = {.msg_iov = &part, .msg_iovlen = 1}});
       const auto count = static_cast<unsigned>(std::min<std::uint64_t>(due - stream->done, kBurst));
-      stream->sent += std::max(count == 0 ? 0 : ::sendmmsg(socket.fd(), burst.data(), count, 0), 0);
+      stream->sent.at(frame.ms) += std::max(count == 0 ? 0 : ::sendmmsg(socket.fd(), burst.data(), count, 0), 0);
       stream->done += count;
       is_behind = is_behind || stream->done < due;
     }
@@ -125,7 +127,8 @@ void play(const std::string& sink_name) {
     inet_pton(AF_INET, address.c_str(), &stream.to);
     stream.number = static_cast<std::uint32_t>(streams.size());
     stream.per_ms /= 1000;
-    streams.emplace_back(stream).arrived.resize(stream.to_ms - stream.from_ms);
+    stream.sent.resize(stream.to_ms - stream.from_ms);
+    streams.emplace_back(stream).arrived.resize(stream.sent.size());
     interfaces.push_back(interface);
   }
   std::map<std::string, std::vector<Stream*>> by_interface;
@@ -141,14 +144,15 @@ void play(const std::string& sink_name) {
     senders.reserve(by_interface.size());
     const Time start = Clock::now() + 100ms;
     for (const auto& [name, own] : by_interface) {
-      senders.emplace_back(send_streams, socket_on(name, 0), own, start);
+      senders.emplace_back(send_streams, socket_on(name.substr(0, name.find('/')), 0), own, start);
     }
     senders.clear();
     std::this_thread::sleep_for(50ms);
   }
   for (const Stream& stream : streams) {
-    std::cout << stream.sent;
-    std::ranges::for_each(stream.arrived, [](unsigned count) { std::cout << ' ' << count; });
+    for (std::size_t ms = 0; ms < stream.sent.size(); ++ms) {
+      std::cout << stream.sent[ms] << ' ' << stream.arrived[ms] << ' ';
+    }
     std::cout << '\n';
   }
 }

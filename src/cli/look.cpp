@@ -368,6 +368,30 @@ int alerts(const LookOptions& options) {
                      render_alerts);
 }
 
+int follow_alerts(const LookOptions& options) {
+  const Viewer viewer(options);
+  for (Call call{.path = "/v1/alerts/next", .timeout = kAlertsLimit}; std::cout;) {
+    const Answer answer = viewer.ask(call);
+    if (!answer.ok() && (call.query.empty() || answer.status == service::http_status::kUnauthorized)) {
+      throw Error(answer.error());
+    }
+    if (!answer.ok() || answer.body.at("missed") == true) {
+      std::cerr << fmt::format("tallycast: alerts may be missing here: {}\n",
+                               answer.ok() ? "too many came, or another replica or run answers" : answer.error());
+    }
+    if (!answer.ok()) {
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+      continue;
+    }
+    for (const Json& alert : answer.body.at("alerts")) {
+      std::cout << service::to_text(alert) << '\n';
+    }
+    std::cout.flush();
+    call.query = {{"after", answer.body.at("next")}};
+  }
+  return 1;
+}
+
 int attacks(const LookOptions& options, const AttackOptions& asked) {
   const Viewer viewer(options);
   std::size_t count = service::kDefaultAttackCount;

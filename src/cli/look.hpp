@@ -42,6 +42,8 @@ struct AttackOptions {
 int status(const LookOptions& options);
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, const FreshnessOptions& freshness);
 int alerts(const LookOptions& options);
+/// Prints a line of JSON for each start and end of an alert, and returns only by an error.
+int follow_alerts(const LookOptions& options);
 int attacks(const LookOptions& options, const AttackOptions& asked);
 int bans(const LookOptions& options);
 /// `verb` is "ban" or "unban". With no prefix, a ban resumes the suspended ones, and an unban lifts every ban.

@@ -270,7 +270,9 @@ class CommandLine {
         add_look("get", "Print the totals of prefixes", [this] { return get(look_, prefixes_, fresh_); });
     totals.add_option("prefix,--prefix", prefixes_, "Tracked prefixes")->required()->type_name("CIDR");
     add_freshness_options(totals, fresh_, "Fail instead of printing stale totals");
-    add_look("alerts", "List active and recent alerts", [this] { return alerts(look_); });
+    add_look("alerts", "List active and recent alerts", [this] {
+      return follows_ ? follow_alerts(look_) : alerts(look_);
+    }).add_flag("--follow", follows_, "Print a line of JSON as each alert starts or ends, until interrupted");
     CLI::App& advice =
         add_look("limits", "Suggest limits from recorded peaks, and show what the rules would have flagged",
                  [this] { return limits(look_, limits_); });
@@ -529,6 +531,7 @@ class CommandLine {
   ApplyOptions apply_;
   JoinOptions join_;
   LookOptions look_;
+  bool follows_ = false;
   ReshardOptions reshard_;
   RenumberOptions renumber_;
   VariableOptions variable_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <thread>
 
 #include "detector/actor/alert_json.hpp"
 #include "detector/alerts/region_names.hpp"
@@ -22,6 +23,9 @@ namespace {
 constexpr unsigned kAllAlerts = 1'000'000;
 constexpr unsigned kCallsPassedOn = 16;
 constexpr std::size_t kShortList = 500;
+/// A call for the next alerts waits no longer than a node that stops waits for its calls, and looks this often.
+constexpr Duration kNextAlertsAwaited = std::chrono::seconds(1);
+constexpr Duration kNextAlertsSought = std::chrono::milliseconds(5);
 
 bool asks_for_many(const Request& request) {
   return std::ranges::any_of(request.values("count"), [](std::string_view text) {
@@ -45,7 +49,11 @@ Detection::Detection(Configuration first, const Roster& roster, Host host)
                                      .rules = std::exchange(first.compiled, {}),
                                      .survey = true,
                                      .reserved_tracks = kReservedTracks,
-                                     .on_shown = [this](const detect::Alert& alert) { floods_.note(alert); },
+                                     .on_shown =
+                                         [this](const detect::Alert& alert) {
+                                           floods_.note(alert);
+                                           feed_.note(alert);
+                                         },
                                      .clock = detect::roughly_now,
                                      .holds_back =
                                          [this](const RatePeak& peak, Time now) {
@@ -105,6 +113,7 @@ void Detection::add_to(NodeReport& report, const detect::Coarseness& of_inputs) 
 
 void Detection::add_to(Routes& routes) const {
   routes["/v1/alerts"].handle = [this](const Request& request) { return alerts(request); };
+  routes["/v1/alerts/next"].handle = [this](const Request& request) { return next_alerts(request); };
   routes["/v1/top"].handle = [this](const Request& request) { return top(request); };
   routes["/v1/peaks"].handle = [this](const Request& request) { return peaks(request); };
   routes[apply_calls::kSettle] = refusing_errors([this](const Request& request) {
@@ -159,6 +168,29 @@ Response Detection::alerts(std::size_t count, bool by_size) const {
   Json head = freshness();
   head.update({{"active", stats.alerts_active}, {"ended", stats.alerts_started - stats.alerts_active}});
   return {http_status::kOk, with_field(head, "alerts", fmt::format("[{}]", fmt::join(texts, ",")))};
+}
+
+Response Detection::next_alerts(const Request& request) const {
+  request.allow_only({"after"});
+  std::ignore = serving_table();
+  const std::optional<std::string_view> after = single_value(request, "after");
+  std::optional<std::uint64_t> from;
+  if (const std::string own = run_ + "-";
+      after && after->starts_with(own) && !absl::SimpleAtoi(std::string(after->substr(own.size())), &from.emplace())) {
+    throw HttpError(http_status::kMalformed, "`after` must be the `next` of an earlier answer");
+  }
+  for (const Time limit = Clock::now() + kNextAlertsAwaited; from == feed_.end() && Clock::now() < limit;) {
+    std::this_thread::sleep_for(kNextAlertsSought);
+  }
+  const AlertFeed::Events events = detector_->hold([&] { return feed_.read(from, kShortList); });
+  Json answer{{"next", fmt::format("{}-{}", run_, events.next)},
+              {"missed", events.has_gap || (after && !from)},
+              {"alerts", Json::array()}};
+  const auto roster = roster_->get();
+  for (const detect::Alert& alert : events.alerts) {
+    answer["alerts"].push_back(act::alert_json(alert, *configuration()->table, roster->names));
+  }
+  return Response::json(answer);
 }
 
 Response Detection::top(const Request& request) const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <random>
 
 #include "detector/alerts/detector.hpp"
 #include "detector/attacks/attacks_api.hpp"
@@ -11,6 +12,7 @@
 #include "detector/http/http.hpp"
 #include "detector/http/turns.hpp"
 #include "detector/node/apply/transition.hpp"
+#include "detector/node/reports/alert_feed.hpp"
 #include "detector/node/reports/flood_board.hpp"
 #include "detector/node/reports/node_report.hpp"
 
@@ -54,6 +56,7 @@ class Detection {
   [[nodiscard]] Json freshness() const;
   [[nodiscard]] Response alerts(const Request& request) const;
   [[nodiscard]] Response alerts(std::size_t count, bool by_size) const;
+  [[nodiscard]] Response next_alerts(const Request& request) const;
   [[nodiscard]] Response top(const Request& request) const;
   [[nodiscard]] Response peaks(const Request& request) const;
 
@@ -63,8 +66,11 @@ class Detection {
   Time started_ = Clock::now();
   AttacksApi attacks_;
   mutable Turns long_lists_{1};
-  /// Use it inside Detector::hold.
+  /// Use these two inside Detector::hold.
   mutable FloodBoard floods_;
+  mutable AlertFeed feed_;
+  /// Tells this run's cursors from any other's.
+  std::string run_ = std::to_string(std::random_device{}());
   mutable Transition transition_;
   std::unique_ptr<detect::Detector> detector_;
   mutable std::mutex mutex_;
