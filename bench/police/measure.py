@@ -160,8 +160,8 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--tallycast", type=os.path.abspath, default=BUILD / "tallycast")
-    parser.add_argument("--tool", type=os.path.abspath, default=BUILD / "police_traffic")
+    parser.add_argument("--tallycast", type=lambda path: Path(path).resolve(), default=BUILD / "tallycast")
+    parser.add_argument("--tool", type=lambda path: Path(path).resolve(), default=BUILD / "police_traffic")
     parser.add_argument("--floods", type=int, default=100)
     parser.add_argument("--limit", type=int, default=20_000, help="packets a second for each host")
     parser.add_argument("--capture", choices=("auto", "xdp"), default="auto")
