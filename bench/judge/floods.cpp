@@ -88,7 +88,7 @@ class FloodJudge {
     const auto silent = std::ranges::find_if(
         owed, [&](const Owed& it) { return it.flagged > latest && !has_admitted(it.replica, attack.begin); });
     if (silent != owed.end()) {
-      unreported_.push_back(describe(*silent));
+      unreported_.push_back(describe(*silent) + describe_silence(silent->replica, attack.begin));
     }
     if (slowest.flagged != kNever) {
       times_.push_back(to_ms(slowest.flagged - attack.begin));
@@ -190,6 +190,17 @@ class FloodJudge {
     }
     const auto first = times->second.lower_bound(since);
     return first != times->second.end() && *first <= since + travel_ + kLatestAdmission;
+  }
+
+  [[nodiscard]] std::string describe_silence(std::uint16_t replica, Duration at) const {
+    const auto times = admitted_.find({Role::kReplica, replica});
+    if (times == admitted_.end()) {
+      return "";
+    }
+    const auto next = times->second.lower_bound(at);
+    return (next != times->second.begin() ? fmt::format(", which showed one at {:.2f} s", to_seconds(*std::prev(next)))
+                                          : "") +
+           (next != times->second.end() ? fmt::format(", and the next at {:.2f} s", to_seconds(*next)) : "");
   }
 
   const Scenario* scenario_;

@@ -365,6 +365,33 @@ TEST_P(RegionalSumsRules, TheSurveyIsOfTheWorld) {
   EXPECT_NEAR(peaks[0].rate.bits_per_s + peaks[1].rate.bits_per_s, 3 * kLimit, 0.1 * kLimit);
 }
 
+TEST_P(RegionalSumsRules, TheFloodsOfACarpetTakeTurnsAndEachHasOneAlertForAsLongAsItLasts) {
+  constexpr std::uint32_t kFloods = 1400;
+  MapRig rig(GetParam(), {.rules = rules_with({kLimit}, 50ms)});
+  // Each needs two regions, so those must measure the same bins.
+  for (const Flow& flow : flows_on(keys_from(100, kFloods), 1.15 * kLimit)) {
+    rig.add({{flow.key, flow.bits_per_s, 0ms, 2500ms}, kEast - 1, kEast});
+  }
+  const auto bytes_in = [&rig](Duration length) {
+    rig.meters[kEastMeter].bytes_sent = 0;
+    rig.run(length);
+    return rig.meters[kEastMeter].bytes_sent;
+  };
+  rig.run(1s);
+  // A sum of each for each 15 ms would be 1.7 MB.
+  demand(bytes_in(1s) < 700'000, "too much crosses", "P10");
+  require_flags_of(rig, {kWeakest});
+  rig.run(250ms);
+  for (const MapRig::Meter& meter : rig.meters) {
+    demand(std::ranges::all_of(meter.ended, [](const Alert& one) { return one.key == kVictim; }), "an alert has ended");
+  }
+  rig.run(3s);
+  require_alerts(rig, kFloods + 1);
+  for (const MapRig::Meter& meter : rig.meters) {
+    demand(meter.ended.size() == kFloods + 1, "an alert goes on");
+  }
+}
+
 TEST_P(RegionalSumsRules, ACarpetCrossesWithinABoundAndItsLargestFloodsFirst) {
   MapRig rig(GetParam());
   for (const Flow& flow : flows_on(keys_from(100, 25'000), 1.5 * kLimit)) {

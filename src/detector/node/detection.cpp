@@ -77,6 +77,8 @@ void Detection::apply(Configuration next) {
 }
 
 void Detection::add_to(NodeReport& report, const detect::Coarseness& of_inputs) const {
+  // It may wait for a witness, and the weaknesses must not age meanwhile.
+  report.freshness = host_.freshness ? std::optional(host_.freshness()) : std::nullopt;
   const auto current = configuration();
   const auto name = [known = roster_->get()](const std::vector<std::uint16_t>& replicas) {
     std::vector<NodeName> nodes;
@@ -99,7 +101,6 @@ void Detection::add_to(NodeReport& report, const detect::Coarseness& of_inputs) 
         fmt::format("The applied rules have {}. Change the rules file, and apply it.", amendment));
   }
   transition_.add_weakness(report.status, Clock::now());
-  report.freshness = host_.freshness ? std::optional(host_.freshness()) : std::nullopt;
   assess(report, limit);
 }
 

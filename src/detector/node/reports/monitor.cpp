@@ -72,6 +72,14 @@ bool Monitor::sample() {
   if (stalled_at_ && now - *stalled_at_ <= detect::kLapseKept) {
     report->lapses.push_back({kStalled, true, now - *stalled_at_});
   }
+  {
+    // The log may keep it waiting.
+    const std::scoped_lock lock(mutex_);
+    latest_ = report;
+    taken_ = now;
+    is_wanted_ = false;
+    changed_.notify_all();
+  }
   const NodeStatus& status = report->status;
   if (std::exchange(ready_, status.ready) != status.ready) {
     log(name_, ready_ ? "ready" : "not ready");
@@ -82,11 +90,6 @@ bool Monitor::sample() {
     }
   }
   problems_ = {status.problems.begin(), status.problems.end()};
-  const std::scoped_lock lock(mutex_);
-  latest_ = std::move(report);
-  taken_ = Clock::now();
-  is_wanted_ = false;
-  changed_.notify_all();
   return ready_;
 }
 
@@ -95,7 +98,9 @@ void Monitor::run(const std::stop_token& stop) {
   prefer_this_thread(Urgency::kSwitch);
   set_time_slice(kSliceOfReports);
   while (!stop.stop_requested()) {
-    const Duration pace = sample() ? kIdlePace : kStartingPace;
+    // A replica that is cut off waits a second for its witnesses in each report, and is not stalled for that.
+    const Time began = Clock::now();
+    const Duration pace = sample() ? std::max(kIdlePace - (Clock::now() - began), kReadyPace) : kStartingPace;
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, stop, pace, [this] { return is_wanted_; });
   }

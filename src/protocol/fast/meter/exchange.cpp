@@ -16,7 +16,9 @@ using namespace std::chrono_literals;
 /// Sums leave at most this often, and at most so many at a time: 32 frames, or about 150 Mbit/s.
 constexpr Duration kTurn = 2500us;
 constexpr std::size_t kSumsInTurn = 2400;
-/// A meter that is late may make up for this many turns.
+/// A carpet's sums all grow all the time, and would cost every other meter a core. So a large turn puts off the next.
+constexpr Duration kPauseOfSum = 4us;
+/// A meter that has paused or is late may make up for this many turns.
 constexpr std::size_t kMostTurnsAtOnce = 4;
 /// It outlasts the loss of a few reports.
 constexpr Duration kStrainStated = 4 * timers::kRound;
@@ -161,7 +163,7 @@ void Exchange::read(const RegionalReport& report, Time made, const SignalArrival
   }
 }
 
-Time Exchange::next_turn() const { return sent_ + kTurn; }
+Time Exchange::next_turn() const { return sent_ + pause_; }
 
 std::optional<Exchange::Turn> Exchange::turn(Time now) const {
   if (now < next_turn()) {
@@ -174,6 +176,7 @@ std::optional<Exchange::Turn> Exchange::turn(Time now) const {
 void Exchange::send(const Turn& turn, std::span<const Tally::Outgoing> sums, Time now) {
   swept_ = turn.sweeps ? now : swept_;
   sent_ = sums.empty() ? sent_ : now;
+  pause_ = std::clamp<Duration>(kPauseOfSum * std::ssize(sums), kTurn, kTurn * std::int64_t{kMostTurnsAtOnce});
   // Like labels must come together, and comparing whole ones would take longer than all the rest.
   order_.resize(sums.size());
   for (std::size_t index = 0; index < sums.size(); ++index) {

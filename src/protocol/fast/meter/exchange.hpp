@@ -84,6 +84,7 @@ class Exchange {
   CommonTime common_;
   Time settled_at_ = kLongAgo;
   Time sent_ = kLongAgo;
+  Duration pause_{};
   Time swept_ = kLongAgo;
   /// The worst of late, and until when it is stated.
   Tally::Strain strain_;

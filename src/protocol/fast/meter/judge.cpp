@@ -6,6 +6,7 @@
 
 #include "protocol/base/fast_timers.hpp"
 #include "protocol/base/prefetch.hpp"
+#include "protocol/fast/signal/target.hpp"
 
 namespace tallycast::rates {
 namespace {
@@ -22,6 +23,8 @@ constexpr std::size_t kMostWatched = 128;
 constexpr std::size_t kCrowd = 1024;
 constexpr std::size_t kRoundsOfCycle = 5;
 constexpr Duration kLongestRestingWindow = std::chrono::milliseconds(25);
+/// On a map, a key wakes if its turn has not shown a flood for this long.
+constexpr Duration kLongestRest = Resting::kCycle + (2 * timers::kRound);
 /// A flood is news in its first round, and for at least a whole one more.
 constexpr std::uint64_t kRoundsOfNews = 2;
 /// The share of the limit that a suspect must have in a round for its shares to replace earlier ones.
@@ -45,8 +48,10 @@ Judge::Judge(const RateMeterOptions& options, unsigned sector_bits)
     : max_tracks_(std::max(options.max_tracks >> sector_bits, kTracksOfProof)),
       most_watched_(kMostWatched >> sector_bits),
       crowd_(kCrowd >> sector_bits),
+      has_common_keys_(options.variable != kTargetStream),
       listing_(std::min(options.reserved_tracks, options.max_tracks) >> sector_bits),
-      resting_(sector_bits) {}
+      resting_(sector_bits),
+      old_floods_(sector_bits) {}
 
 void Judge::set_table(const Table& table, const Table* old) {
   table_ = &table;
@@ -59,7 +64,7 @@ void Judge::set_table(const Table& table, const Table* old) {
   resting_.wake_if([](Key) { return true; });
   // Under the new limits, each flood rises anew.
   for (auto& [subject, listed] : listing_.subjects()) {
-    listed.over_until = kLongAgo;
+    listed.over_until = listed.measured_over = kLongAgo;
   }
 }
 
@@ -123,12 +128,6 @@ bool Judge::add_evidence(Subject subject, const Profile& profile, DatedCounts re
 bool Judge::is_over(Subject subject) const {
   const auto found = listing_.subjects().find(subject);
   return found != listing_.subjects().end() && found->second.over_until > reviewed_to_;
-}
-
-bool Judge::is_old_flood(Subject subject) const {
-  const auto found = listing_.subjects().find(subject);
-  return found != listing_.subjects().end() && found->second.over_until > reviewed_to_ &&
-         rounds_ >= found->second.first_flood_round + kRoundsOfNews;
 }
 
 bool Judge::watch(Subject subject, bool was_over, const Suspect::Record& record) {
@@ -280,9 +279,11 @@ bool Judge::list(RatePeak peak, bool may_rest, Time now) {
     listed.peak.regions |= peak.regions = suspect->second.regions(*map_);
   }
   if (const std::optional<Key> key = key_of(peak.subject);
-      counts_as_over && key && prompt_ && listing_.subjects().size() > crowd_ && may_rest && !limit.polices &&
-      limit.window <= kLongestRestingWindow && !(was_over && has_turn(peak.subject, kRoundsOfCycle))) {
-    resting_.add(*key);
+      counts_as_over && key && may_rest && !limit.polices && limit.window <= kLongestRestingWindow) {
+    listed.measured_over = is_over ? now : listed.measured_over;
+    if (prompt_ && listing_.subjects().size() > crowd_ && !(was_over && has_turn(peak.subject, kRoundsOfCycle))) {
+      resting_.add(*key);
+    }
   }
   // A flood that goes on is left to the lists.
   if (is_over && !was_over) {
@@ -297,6 +298,43 @@ void Judge::note_flood(Listing::Listed& listed, Time until) {
   floods_ += std::exchange(listed.flood_round, rounds_) != rounds_ ? 1 : 0;
 }
 
+void Judge::presume_over(Subject subject, Listing::Listed& listed, Time now) {
+  listing_.add(listed, {.subject = subject, .limit = listed.peak.limit, .last_over = now});
+  note_flood(listed, now + listed.peak.limit.window);
+}
+
+void Judge::rest_by_rounds(Time now) {
+  resting_.wake_if([&](Key key) {
+    const auto found = listing_.subjects().find(subject_of(key));
+    if (found == listing_.subjects().end()) {
+      return true;
+    }
+    presume_over(found->first, found->second, now);
+    return !prompt_ || has_turn(found->first, kRoundsOfCycle);
+  });
+}
+
+/// Each meter decides for itself, and others may count a few more subjects or find a flood later. So floods count as
+/// over from half of a crowd on, and until the sums of the last region to wake have come.
+void Judge::rest_by_dates(Time now) {
+  resting_.wake_if([](Key) { return true; });
+  old_floods_.wake_if([](Key) { return true; });
+  const std::size_t busy = has_common_keys_ ? listing_.subjects().size() : 0;
+  const Time presumed_from = now - kLongestRest - (2 * map_->reach()) - (2 * timers::kRound);
+  for (auto& [subject, listed] : listing_.subjects()) {
+    const std::optional<Key> key = key_of(subject);
+    if (key && listed.over_until > reviewed_to_ && rounds_ >= listed.first_flood_round + kRoundsOfNews) {
+      old_floods_.add(*key);
+      if (busy > crowd_ && listed.measured_over >= now - kLongestRest) {
+        resting_.add(*key);
+      }
+    }
+    if (busy > crowd_ / 2 && listed.measured_over >= presumed_from) {
+      presume_over(subject, listed, now);
+    }
+  }
+}
+
 void Judge::begin_round(float unseen, std::vector<LossyIngress> lossy, bool prompt, Time now) {
   ++rounds_;
   floods_before_ = std::exchange(floods_, 0);
@@ -305,16 +343,7 @@ void Judge::begin_round(float unseen, std::vector<LossyIngress> lossy, bool prom
   lossy_ = std::move(lossy);
   prompt_ = prompt;
   turns_ = kRoundsOfCycle * ((listing_.subjects().size() / most_watched_ / kRoundsOfCycle) + 1);
-  resting_.wake_if([&](Key key) {
-    const auto found = listing_.subjects().find(subject_of(key));
-    if (found == listing_.subjects().end()) {
-      return true;
-    }
-    Listing::Listed& listed = found->second;
-    listing_.add(listed, {.subject = found->first, .limit = listed.peak.limit, .last_over = now});
-    note_flood(listed, now + listed.peak.limit.window);
-    return !prompt || has_turn(found->first, kRoundsOfCycle);
-  });
+  map_->size() > 1 ? rest_by_dates(now) : rest_by_rounds(now);
   const bool has_room = std::max(listing_.subjects().size(), suspects_.size()) < max_tracks_ / 2;
   floor_ = has_room ? kUsualFloor : std::max(floor_ * kFloorKept, kUsualFloor);
   listing_.note({.floor = floor_});

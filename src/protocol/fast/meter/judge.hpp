@@ -67,7 +67,10 @@ class Judge {
   /// The bars, as shares of the limit.
   [[nodiscard]] float warm() const;
   [[nodiscard]] float limit() const { return std::max(floor_, 1.0F); }
-  [[nodiscard]] Resting& resting() { return resting_; }
+  /// Of a slice with exact times. It is as Resting::keep_awake.
+  [[nodiscard]] std::span<std::uint8_t> keep_awake(std::span<std::uint8_t> records, std::uint64_t first_bin) const {
+    return resting_.keep_awake(records, map_->size() > 1 ? std::optional(first_bin) : std::nullopt);
+  }
   [[nodiscard]] Listing& listing() { return listing_; }
   /// What has risen through its limit. The caller empties it.
   [[nodiscard]] std::vector<RatePeak>& risen() { return risen_; }
@@ -75,8 +78,8 @@ class Judge {
     return listing_.subjects().contains(subject) || suspects_.contains(subject) || inexact_.contains(subject);
   }
   [[nodiscard]] bool is_over(Subject subject) const;
-  /// It has been over its limit for so long that the sums which showed that have gone to the other regions.
-  [[nodiscard]] bool is_old_flood(Subject subject) const;
+  /// On a map: it has been over its limit for so long that the sums which showed that have gone to the other regions.
+  [[nodiscard]] bool is_old_flood(Key key) const { return old_floods_.has(key); }
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
  private:
@@ -88,6 +91,11 @@ class Judge {
   /// A window with more than this share of the limit may truly be over it.
   [[nodiscard]] float doubtful_share(const Sight& sight) const;
   void note_flood(Listing::Listed& listed, Time until);
+  /// For a round in which nothing is known of it.
+  void presume_over(Subject subject, Listing::Listed& listed, Time now);
+  /// These two choose the keys that rest in a round: within one region, and on a map.
+  void rest_by_rounds(Time now);
+  void rest_by_dates(Time now);
   /// Notes a record's ingress and size, if it is the subject's turn. True if so.
   bool watch(Subject subject, bool was_over, const Suspect::Record& record);
   /// These two list the subject if it is busy enough. True if it is over its limit.
@@ -100,6 +108,8 @@ class Judge {
   std::size_t max_tracks_;
   std::size_t most_watched_;
   std::size_t crowd_;
+  /// Lent keys differ between meters, so those could not agree on their turns.
+  bool has_common_keys_;
   /// Nothing under this share of its limit is listed. It rises when there is no room.
   float floor_ = kRateFloor;
   float unseen_ = 0;
@@ -119,6 +129,7 @@ class Judge {
   bool prompt_ = false;
   Listing listing_;
   Resting resting_;
+  Resting old_floods_;
   absl::flat_hash_map<Subject, Suspect> suspects_;
   absl::flat_hash_map<Subject, Inexact> inexact_;
   std::vector<RatePeak> risen_;

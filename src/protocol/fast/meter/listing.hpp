@@ -44,6 +44,8 @@ class Listing {
     std::uint64_t turn = 0;
     /// A window after it was last busy. Until then that traffic is in the latest window.
     Time kept_until = kLongAgo;
+    /// On a map: when a window was last found over a limit under which it may rest.
+    Time measured_over = kLongAgo;
     RatePeak peak;
     /// The ingresses that it was last seen to come through.
     std::vector<IngressShare> carriers;

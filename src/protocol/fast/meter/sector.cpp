@@ -85,16 +85,18 @@ void Sector::gather(const Intake& intake, const Intake::Run& run) {
   const std::size_t used = ingresses_.size() * DatedCounts::kBytes;
   batch_.resize(std::max(batch_.size(), used + (kBinsInSlice * most)));
   std::span own = std::span(batch_).subspan(used);
+  const auto pick = [&](std::uint8_t* out) {
+    const std::span picked(out, intake.pick(run, division_, nth_, out) * DatedCounts::kBytes);
+    return run.piece.slice.interval_bins > 0 ? picked : judge_.keep_awake(picked, run.piece.slice.first_bin);
+  };
   if (tally_) {
     untallied_.resize(std::max(untallied_.size(), most));
     Piece piece = run.piece;
-    piece.slice.records = {untallied_.data(),
-                           intake.pick(run, division_, nth_, untallied_.data()) * DatedCounts::kBytes};
+    piece.slice.records = pick(untallied_.data());
     own = own.first(tally_->hear(piece, run.ingress, own.data()) * DatedCounts::kBytes);
   } else {
-    own = own.first(intake.pick(run, division_, nth_, own.data()) * DatedCounts::kBytes);
+    own = pick(own.data());
   }
-  own = run.piece.slice.interval_bins > 0 ? own : judge_.resting().keep_awake(own);
   ingresses_.resize(ingresses_.size() + (own.size() / DatedCounts::kBytes), run.ingress);
 }
 
@@ -197,7 +199,7 @@ void Sector::begin_round(const Round& round, Time now) {
 }
 
 void Sector::pick_sums(std::size_t most, bool sweeps, Time now) {
-  tally_->pick(most, sweeps, [this](Key key) { return judge_.is_old_flood(identify(key).first); }, now);
+  tally_->pick(most, sweeps, [this](Key key) { return judge_.is_old_flood(key); }, now);
 }
 
 void Sector::review_all(Time now) {

@@ -81,6 +81,7 @@ void Trickles::weigh(const Slice& slice, float share) {
   };
   units_.resize(std::max(units_.size(), slice.size()));
   loads_.resize(units_.size());
+  light_.resize(units_.size());
   if (table_->is_plain()) {
     weigh_alike(slice, scale_of(table_->general()), units_.data());
   } else {
@@ -107,25 +108,34 @@ Bytes Trickles::pass(const Piece& piece) {
   if (early == nullptr || late == nullptr) [[unlikely]] {
     return slice.records;
   }
-  for (std::size_t index = 0; index < slice.size(); ++index) {
-    __builtin_prefetch(early + bucket_of(slice[index].key()), 1);
-    __builtin_prefetch(late + bucket_of(slice[index].key()), 1);
-  }
   weigh(slice, piece.region_share);
   passed_.resize(std::max(passed_.size(), slice.records.size()));
   std::uint8_t* end = passed_.data();
-  const std::uint64_t* const loads = loads_.data();
+  // Stores of bytes could change the members, as far as the compiler knows.
   const Slice records = slice;
+  const std::uint64_t* const loads = loads_.data();
+  std::uint32_t* const light = light_.data();
+  std::size_t count = 0;
+  for (std::uint32_t index = 0; index < records.size(); ++index) {
+    const auto is_light = static_cast<std::size_t>(loads[index] != 0);
+    store<DatedCounts::kBytes>(end, records[index].word());
+    end += (1 - is_light) * DatedCounts::kBytes;
+    light[count] = index;
+    count += is_light;
+  }
+  for (const std::uint32_t index : std::span(light, count)) {
+    __builtin_prefetch(early + bucket_of(records[index].key()), 1);
+    __builtin_prefetch(late + bucket_of(records[index].key()), 1);
+  }
   // The pages are one if the slice lies in one, and the second store then counts.
   const unsigned early_shift = 8 * skipped;
   const unsigned late_shift = is_in_two ? 8 * (kSpansInPage - skipped) : 56;
-  for (std::size_t index = 0; index < records.size(); ++index) {
+  for (const std::uint32_t index : std::span(light, count)) {
     const DatedCounts record = records[index];
     const std::uint32_t bucket = bucket_of(record.key());
     const std::array spans{early[bucket], late[bucket]};
     const std::array load{loads[index] << early_shift, loads[index] >> late_shift};
     const std::uint64_t objections = (((spans[0] + load[0]) | (spans[1] + load[1])) & kOverflows) |
-                                     static_cast<std::uint64_t>(loads[index] == 0) |
                                      static_cast<std::uint64_t>(shown_[bucket]);
     const std::uint64_t passes = -static_cast<std::uint64_t>(objections != 0);
     late[bucket] = poured(spans[1], load[1], passes);

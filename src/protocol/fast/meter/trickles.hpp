@@ -57,6 +57,8 @@ class Trickles {
   /// For each record in hand. A load has a byte for each span that it reaches, or is zero if it must pass.
   std::vector<float> units_;
   std::vector<std::uint64_t> loads_;
+  /// The positions of those that have a load.
+  std::vector<std::uint32_t> light_;
   Buffer passed_;
 };
 
