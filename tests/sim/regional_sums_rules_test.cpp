@@ -378,13 +378,14 @@ TEST_P(RegionalSumsRules, TheFloodsOfACarpetTakeTurnsAndEachHasOneAlertForAsLong
     return rig.meters[kEastMeter].bytes_sent;
   };
   rig.run(1s);
-  // A sum of each for each 15 ms would be 1.7 MB.
-  demand(bytes_in(1s) < 700'000, "too much crosses", "P10");
+  const std::size_t bytes = bytes_in(1s);
   require_flags_of(rig, {kWeakest});
   rig.run(250ms);
   for (const MapRig::Meter& meter : rig.meters) {
     demand(std::ranges::all_of(meter.ended, [](const Alert& one) { return one.key == kVictim; }), "an alert has ended");
   }
+  // A sum of each for each 15 ms would be 1.7 MB.
+  demand(bytes < 700'000, "too much crosses", "P10");
   rig.run(3s);
   require_alerts(rig, kFloods + 1);
   for (const MapRig::Meter& meter : rig.meters) {

@@ -135,8 +135,8 @@ Bytes Trickles::pass(const Piece& piece) {
     const std::uint32_t bucket = bucket_of(record.key());
     const std::array spans{early[bucket], late[bucket]};
     const std::array load{loads[index] << early_shift, loads[index] >> late_shift};
-    const std::uint64_t objections = (((spans[0] + load[0]) | (spans[1] + load[1])) & kOverflows) |
-                                     static_cast<std::uint64_t>(shown_[bucket]);
+    const std::uint64_t objections =
+        (((spans[0] + load[0]) | (spans[1] + load[1])) & kOverflows) | static_cast<std::uint64_t>(shown_[bucket]);
     const std::uint64_t passes = -static_cast<std::uint64_t>(objections != 0);
     late[bucket] = poured(spans[1], load[1], passes);
     early[bucket] = poured(spans[0], load[0], passes);
