@@ -19,6 +19,8 @@ mutant(far_spans_run_to_now FarCountsWithIntervalsProveAFloodAndNoCrowd P8 fast/
 mutant(sums_in_any_order ACarpetCrossesWithinABoundAndItsLargestFloodsFirst P8 fast/meter/tally.cpp "waiting.rank = waiting.favour *" "waiting.rank = waited; (void)waiting.favour,")
 mutant(new_meter_is_not_told AStandInThatHasJustRestartedGivesTheFloodsThatPassedWhileItWasDown P8 fast/meter/meter.cpp
        "standings_->take_newcomer()" "false")
-mutant(rest_is_calm TheFloodsOfACarpetTakeTurnsAndEachHasOneAlertForAsLongAsItLasts P8 fast/meter/judge.cpp
+mutant(rest_is_calm TheFloodsOfACarpetTakeTurnsAndEachHasOneAlertForAsLongAsItLasts P10 fast/meter/judge.cpp
        "presume_over(subject, listed, now);" "")
+mutant(turns_differ TheFloodsOfACarpetTakeTurnsAndEachHasOneAlertForAsLongAsItLasts P10 fast/meter/sector.cpp
+       "picked, run.piece.slice.first_bin" "picked, run.piece.slice.first_bin + (6 * run.ingress)")
 mutant(resent_ticks_in_order FloodsThatALostCoreTookWithItAreLateAndNotMissed P8 fast/meter/reception.cpp "std::min(ingress.first, number)" "ingress.first")
