@@ -9,6 +9,8 @@ tallycast_module(tallycast_ingest tallycast_library fmt::fmt absl::flat_hash_map
                  PkgConfig::PCAP OpenSSL::Crypto
                  FOLDERS prefixes packets inputs)
 target_link_libraries(tallycast_ingest PRIVATE tallycast_kernel PkgConfig::XDP)
+# libbpf and libpcap each define `bpf_insn`.
+set_source_files_properties(packets/kernel_hook.cpp packets/record_buffers.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 # The sources of alerts/ are built into the library, whose C functions keep flags.
 add_library(tallycast_detect INTERFACE)

@@ -77,7 +77,8 @@ bool Standings::admit(const SumsFrame& frame, Duration age, const SignalArrival&
   if (const Duration delay = age - (*map_)[arrival.region].path; delay > timers::kLateSignal) {
     source.late.note(delay, arrival.now);
   }
-  has_newcomer_ = has_newcomer_ || (is_new_run && frame.made.time_us - frame.began_us < timers::kTooOld / 1us);
+  has_newcomer_ =
+      has_newcomer_ || (is_new_run && std::cmp_less(frame.made.time_us - frame.began_us, timers::kTooOld / 1us));
   source.began_us = frame.began_us;
   source.number = frame.number;
   return true;
