@@ -196,6 +196,23 @@ TEST_P(FleetRules, OnlyALastingQueueOnTheWayToAllSwitchesCostsAReplicaItsRealTim
   EXPECT_FALSE(gives_way_after(from({kR0}), 0ms));
 }
 
+TEST_P(FleetRules, AStallWhileHellosAreFrequentCostsNoRealTime) {
+  Fleet sim(1);
+  sim.service.trust_all(kNever);
+  // A replica that has just started on so long a path greets every 25 ms.
+  Duration wait = 3ms;
+  sim.fabric.queueing = [&](const Packet& one) { return std::optional(from({kR0})(one) ? wait : 0ms); };
+  sim.hosts.kill(kR0);
+  sim.hosts.start(kR0);
+  sim.run_for(500ms);
+  wait = 18ms;
+  sim.run_for(60ms);
+  wait = 3ms;
+  sim.run_for(200ms);
+  const auto& ticker = dynamic_cast<const Ticker&>(sim.hosts.replica(kR0).thread(Thread::Lane::kFast).machine());
+  require(!ticker.gives_way(), "one stall was enough");
+}
+
 TEST_P(FleetRules, AReplicaThatStarvesWithoutRealTimeTakesItBackForAWhile) {
   Fleet sim(1);
   sim.service.trust_all(kNever);

@@ -18,8 +18,9 @@ mutant(only_copy_halved SignalsThatHaveOnlyOneWayGoToEveryMeter P8 fast/lane/hal
 # A host that is behind does no more work for it.
 mutant(pages_trickle_on ALeafGathersPagesThatAQueueHasTakenApart P10 fabric/switch/multicast.cpp "? role_of(context_->self) == Role::kLeaf" "? false")
 mutant(trouble_keeps_awake AReplicaThatCannotCatchUpStillSleepsThroughMostOfEachTick P10 nodes/ticker.cpp "!wake_ups_.allow(now)" "false")
-mutant(pause_is_a_queue OnlyALastingQueueOnTheWayToAllSwitchesCostsAReplicaItsRealTime P10 fast/lane/link.cpp "asked > queued_since_"
-       "asked >= queued_since_")
+mutant(pause_is_a_queue OnlyALastingQueueOnTheWayToAllSwitchesCostsAReplicaItsRealTime P10 fast/lane/link.cpp "asked - kLastingQueue >="
+       "asked >=")
+mutant(stall_is_a_queue AStallWhileHellosAreFrequentCostsNoRealTime P10 fast/lane/link.cpp "asked - kLastingQueue >=" "asked >")
 mutant(long_paths_always_probed ALongPathIsProbedOnlyWhileItMayBeAQueue P10 fast/lane/node_time.cpp "< kQueueLasts" "< 9 * kQueueLasts")
 mutant(never_wary ALeafLeavesOneThatKeepsPausingOnceAndThenOnlyIfItDies P10 fabric/link/leaf_choice.cpp "now + kWariness" "now - kWariness")
 mutant(gives_way_on_a_full_host AReplicaWhoseTicksWaitForACoreKeepsRealTimeBehindAQueue P10 nodes/ticker.cpp

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSurelyDead = std::chrono::seconds(1);
 /// Behind such a queue, it no longer matters whether a tick begins on time.
 constexpr Duration kLongQueue = std::chrono::milliseconds(10);
+/// It outlasts a stall of the host, which can delay several rounds of the Hellos that come between the beats.
+constexpr Duration kLastingQueue = timers::kFastBeat - (2 * timers::kFastDoze);
 /// Each repeat wakes the node. A path that loses one datagram in a thousand loses a beat every 25 s, and hardly ever
 /// all the first copies of a rise. So one loss alone brings the repeats only for this long.
 constexpr Duration kLoneLossKept = std::chrono::seconds(2);
@@ -118,7 +120,7 @@ std::uint16_t FastLink::unheard(Time now) const {
 /// One pause, or one slow switch, is no such queue.
 void FastLink::note_queue(Duration queue, Time asked, Time now) {
   queued_since_ = queue > kLongQueue ? std::min(queued_since_, asked) : kNever;
-  queued_at_ = asked > queued_since_ ? now : queued_at_;
+  queued_at_ = asked - kLastingQueue >= queued_since_ ? now : queued_at_;
   is_behind_queue_ = now - queued_at_ < timers::kLossKept;
 }
 

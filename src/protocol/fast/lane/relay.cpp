@@ -20,6 +20,8 @@ constexpr std::int64_t kPortsOfLongestPause = 400;
 constexpr int kSendsInBurst = 32;
 /// A batch of this size is worth its wake-ups, and if it grew on it could overflow a socket.
 constexpr std::size_t kFullBatchBytes = 8192;
+/// So many fit one train, even with padding.
+constexpr std::size_t kJoinedBytes = 49'152;
 
 /// It has a new keeper, or has become sure.
 bool is_other_time(const Reckoning& before, const Reckoning& after) {
@@ -247,7 +249,22 @@ Time FastRelay::send_rises(Time now) {
   return send(batch_of(Kind::kRates), for_rates_.ports(now), TrafficClass::kPrompt, now);
 }
 
+void FastRelay::join_sums_to_signals(Time now) {
+  Batch& sums = batch_of(Kind::kSums);
+  Batch& signals = batch_of(Kind::kSignal);
+  const auto are_alike = [](const auto& one, const auto& other) {
+    return one.first == other.first && *one.second == *other.second;
+  };
+  if (!sums.frames.empty() && signals.due <= now && sums.frames.size() + signals.frames.size() <= kJoinedBytes &&
+      std::ranges::equal(for_sums_.ports(now), for_signals_.ports(now), are_alike)) {
+    Writer(signals.frames).append(sums.frames);
+    sums.frames.clear();
+    sums.due = kNever;
+  }
+}
+
 Time FastRelay::poll(Time now) {
+  join_sums_to_signals(now);
   Time next = std::min({send_rises(now), review_listeners(now),
                         send(batch_of(Kind::kSums), for_sums_.ports(now), TrafficClass::kPrompt, now),
                         send(batch_of(Kind::kSignal), for_signals_.ports(now), TrafficClass::kUpdates, now),

@@ -78,6 +78,8 @@ class FastRelay final : public Machine {
   void welcome_all(NodeId but, Time now, bool greet_again = false);
   /// Tells everybody when the last meter has gone.
   Time review_listeners(Time now);
+  /// Where both are light and go to the same meters, they share a send.
+  void join_sums_to_signals(Time now);
   /// Empties a batch that is due.
   Time send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now);
 
