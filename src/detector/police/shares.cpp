@@ -15,6 +15,8 @@ constexpr Duration kMeterOverdue = 22ms;
 /// Two subjects' readings may be of different moments. So the narrower one's excess is taken at its highest in the
 /// last one or two of these times, and with a margin for what is no news to a meter.
 constexpr Duration kExcessKept = 50ms;
+/// The same excess counts for this long after its readings have stopped, as they do while nodes take up new rules.
+constexpr Duration kExcessOutlasts = 2s;
 constexpr double kExcessMargin = 1.25;
 /// While less than this share of the traffic is excess, only a part of that is dropped, and up to 1.1 times the limit
 /// passes. Otherwise all TCP senders would lose packets at once, and back off together.
@@ -37,13 +39,16 @@ double pass_of(const Rate& rate, const Rate& limit) {
 
 const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms find) {
   auto found = entries_.find(present.subject);
-  if (found == entries_.end()) {
+  if (found == entries_.end() || found->second.is_retired) {
     std::optional<Terms> terms = find(present);
     if (!terms) {
       return nullptr;
     }
+    if (found != entries_.end()) {
+      link(present.subject, found->second.terms, false);
+    }
     link(present.subject, *terms, true);
-    found = entries_.try_emplace(present.subject, Entry{.share = {present}, .terms = *std::move(terms)}).first;
+    found = entries_.insert_or_assign(present.subject, Entry{.share = {present}, .terms = *std::move(terms)}).first;
   }
   Entry& entry = found->second;
   if (present.name != entry.share.offered.name || present.target != entry.share.offered.target) {
@@ -95,7 +100,7 @@ Rate Shares::remainder(const Entry& outer, const Rate& offered, Time at) const {
   Rate passed;
   for (const auto& [inside, is_held] : narrower->second) {
     const Entry& entry = entries_.at(inside);
-    if (entry.share.until <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
+    if (entry.share.until + kExcessOutlasts <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
       continue;
     }
     excess = sum_of(excess, highest(entry.excess[0], entry.excess[1]));
@@ -104,7 +109,7 @@ Rate Shares::remainder(const Entry& outer, const Rate& offered, Time at) const {
       return wider.subject == subject || (found != entries_.end() && found->second.passed != Rate{});
     });
     // What it lets through is sure to be left, unless another limit lies between.
-    passed = is_held && next->subject == subject ? sum_of(passed, entry.passed) : passed;
+    passed = is_held && entry.share.until > at && next->subject == subject ? sum_of(passed, entry.passed) : passed;
   }
   return highest(sum_of(offered, excess * -kExcessMargin), lowest(passed, offered));
 }
@@ -122,21 +127,26 @@ void Shares::link(Subject subject, const Terms& terms, bool is_linked) {
 
 void Shares::restate(FindTerms find) {
   narrower_.clear();
-  absl::erase_if(entries_, [&](auto& one) {
-    const std::optional<Terms> terms = find(one.second.share.offered);
-    if (terms) {
-      link(one.first, one.second.terms = *terms, true);
+  for (auto& [subject, entry] : entries_) {
+    const std::optional<Terms> terms = find(entry.share.offered);
+    entry.is_retired = !terms;
+    if (entry.is_retired) {
+      entry.share.pass = 1;
+      entry.passed = {};
     }
-    return !terms;
-  });
+    link(subject, entry.terms = terms.value_or(entry.terms), true);
+  }
 }
 
 void Shares::expire(Time now) {
   absl::erase_if(entries_, [&](const auto& one) {
-    if (one.second.share.until <= now) {
-      link(one.first, one.second.terms, false);
+    const Entry& entry = one.second;
+    const bool has_excess = highest(entry.excess[0], entry.excess[1]) != Rate{};
+    if (now < entry.share.until + (has_excess ? kExcessOutlasts : 0s)) {
+      return false;
     }
-    return one.second.share.until <= now;
+    link(one.first, entry.terms, false);
+    return true;
   });
 }
 

@@ -84,6 +84,8 @@ class Shares {
     /// The most that its limit has taken since `excess_since`, and in the time before.
     std::array<Rate, 2> excess{};
     Time excess_since;
+    /// The rules no longer police it, and it is kept only for its excess.
+    bool is_retired = false;
   };
 
   void link(Subject subject, const Terms& terms, bool is_linked);

@@ -137,6 +137,20 @@ TEST_F(DropBookTest, AnExemptionOrNewRulesEndItAtOnce) {
   EXPECT_EQ(pass("10.0.0.7"), 1);
 }
 
+TEST_F(DropBookTest, NeighboursLoseNothingWhileNodesTakeUpANewLimitForTheFloodedHost) {
+  const std::string limits = "prefixes = ['10.0.0.0/22']\nhost_pps = 1000\npps = 3000\nresponse = 'police'";
+  use("[[group]]\nname = 'old'\n" + limits);
+  const PresentRate of_prefix = prefix("10.0.0.0/23", 51'000);
+  read({of_prefix, target("10.0.0.1", 50'000)});
+  use("[[group]]\nname = 'new'\n" + limits);
+  for (const Time end = now + 1s; now < end;) {
+    read({of_prefix});
+    ASSERT_EQ(pass("10.0.0.2"), 1);
+  }
+  read({of_prefix, target("10.0.0.1", 50'000)});
+  EXPECT_THAT(pass("10.0.0.1"), DoubleNear(0.02, 1e-9));
+}
+
 TEST_F(DropBookTest, LeavesStrangersAndUntrackedAddressesAlone) {
   use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/8']\nhost_pps = 100\nsum_pps = 1000\nresponse = 'police'\n"
       "on_sum = 'police'");
