@@ -43,3 +43,5 @@ Counting only what the narrower limit passes would be exact, but needs a second 
 **Spared addresses.** Leaving an exempt address out of a prefix's drops would let its flood through, and drop its neighbours in its place. So such a prefix is not policed. Allowed addresses need no such rule, since they are in no rate.
 
 **New rules.** Renaming a group changes the ids of its limits for hosts, and nodes take up rules at different moments. The host's readings then stop while the prefix's go on, and the prefix would be charged with the host's flood. So an excess counts for 2 s after its last reading.
+
+**Limits that only overlap.** At first any two limits that could share a packet were nested, to be safe. A tester then sent fragments and SYNs to one host, and the first flood's excess hid the second whole. Now only a limit that lies wholly inside another counts as narrower.

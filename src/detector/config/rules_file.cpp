@@ -90,11 +90,6 @@ act::Group read_group(Section& section, RulesFile::Origin origin, RulesFile& rul
   section.read("alert_only", group.alert_only);
   read_target_limits(section, group, rules.policy);
   read_choice_of_responses(section, rules.actions.exabgp, group);
-  const auto polices = [&](const act::TargetRule& one) { return one.names_police && one.rule.name == group.name; };
-  if (group.is_dry_run && !group.polices && !group.polices_sum &&
-      std::ranges::none_of(rules.policy.targets.all(), polices)) {
-    section.fail("dry_run", "applies only to policing, and this group polices nothing");
-  }
   section.finish();
   return group;
 }
@@ -180,6 +175,10 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text, Orig
     rules.policy.validate();
     rules.actions.validate(settings.cluster);
     require_provable(rules.policy.targets, *settings.routers);
+    // It must not pass for a dry run of bans.
+    if (!rules.policy.polices() && std::ranges::any_of(rules.policy.groups, &act::Group::is_dry_run)) {
+      throw Error("dry_run applies only to policing, and no limit is policed");
+    }
     // Applied rules must open, and each input then says for itself that it cannot drop.
     if (origin == Origin::kNew && rules.policy.polices()) {
       require_dropping(settings);

@@ -95,9 +95,9 @@ void DropBook::count(const ingest::DropCounts& dropped, Time now) {
   absl::erase_if(cases_, [&](auto& entry) {
     Case& one = entry.second;
     for (auto found = dropped.lower_bound(one.id); found != dropped.upper_bound(one.id + 1); ++found) {
-      one.dropped += found->second;
+      one.dropped.at(found->first % 2) += found->second;
     }
-    return now > one.over + (one.policed == Time::min() ? kCaseCounted : kept) && !shares_.has(entry.first);
+    return now > one.over + (one.policed == Time::min() ? kCaseCounted : kept) && shares_.find(entry.first) == nullptr;
   });
 }
 
@@ -110,14 +110,17 @@ PoliceReport DropBook::report(Time now) const {
     if (one.policed != Time::min()) {
       const bool is_active = now <= one.policed + (2 * kTableRenewed);
       PolicedSubject& shown = report.subjects.emplace_back(is_active ? one.latest : one.worst);
-      shown.dropped = one.dropped;
+      shown.dropped = one.dropped.at(shown.is_dry ? 1 : 0);
       shown.is_active = is_active;
       report.active += is_active ? 1 : 0;
     }
-    if (is_over && one.plan && !one.plan->terms && report.problems.empty()) {
-      report.problems.push_back(fmt::format("{} is over the limit of '{}', but is not policed, because {}.",
+    const police::Shares::Share* const share = shares_.find(subject);
+    if (is_over && one.plan && report.problems.empty() && (!one.plan->terms || (share != nullptr && share->is_loose))) {
+      report.problems.push_back(fmt::format("{} is over the limit of '{}', but is not {}.",
                                             one.plan->prefix ? one.plan->prefix->to_string() : "The sum",
-                                            one.plan->rule, one.plan->refusal));
+                                            one.plan->rule,
+                                            one.plan->terms ? "held to it, beside a far larger flood inside it"
+                                                            : "policed, because " + one.plan->refusal));
     }
   }
   if (over >= kMostPoliced * 9 / 10) {

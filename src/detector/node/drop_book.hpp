@@ -41,7 +41,8 @@ class DropBook {
     /// As it last was, and at its worst.
     PolicedSubject latest;
     PolicedSubject worst;
-    Counts dropped;
+    /// As `totals_`.
+    std::array<Counts, 2> dropped{};
   };
 
   void restate();

@@ -10,26 +10,24 @@ using detect::GroupRule;
 
 auto breadth_of(const GroupRule* sum) { return std::make_tuple(sum->keys.size(), std::cref(sum->rule.name)); }
 
-/// Those of the policed sums that hold any of the keys, and are broader than `than`.
-std::vector<Shares::Wider> sums_with(std::span<const Key> keys, const GroupRule* than, const detect::RuleTable& rules) {
+/// Those of the policed sums that hold all of the keys, and are broader than `than`.
+std::vector<Subject> sums_with(std::span<const Key> keys, const GroupRule* than, const detect::RuleTable& rules) {
   std::vector<const GroupRule*> sums;
   for (const GroupRule& sum : rules.rules().sums) {
     if (sum.rule.polices && (than == nullptr || breadth_of(&sum) > breadth_of(than)) &&
-        std::ranges::any_of(keys, [&](Key key) { return std::ranges::binary_search(sum.keys, key); })) {
+        std::ranges::all_of(keys, [&](Key key) { return std::ranges::binary_search(sum.keys, key); })) {
       sums.push_back(&sum);
     }
   }
   std::ranges::sort(sums, {}, breadth_of);
-  std::vector<Shares::Wider> wider(sums.size());
-  std::ranges::transform(sums, wider.begin(), [&](const GroupRule* sum) {
-    return Shares::Wider{subject_of_sum(sum->rule.name), std::ranges::includes(sum->keys, keys)};
-  });
+  std::vector<Subject> wider(sums.size());
+  std::ranges::transform(sums, wider.begin(), [](const GroupRule* sum) { return subject_of_sum(sum->rule.name); });
   return wider;
 }
 
 }  // namespace
 
-std::vector<Shares::Wider> sums_around(Key key, const detect::RuleTable& rules) {
+std::vector<Subject> sums_around(Key key, const detect::RuleTable& rules) {
   return sums_with({&key, 1}, nullptr, rules);
 }
 

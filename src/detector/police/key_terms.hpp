@@ -10,7 +10,7 @@
 namespace tallycast::police {
 
 /// The policed sums that hold the key, smallest first.
-std::vector<Shares::Wider> sums_around(Key key, const detect::RuleTable& rules);
+std::vector<Subject> sums_around(Key key, const detect::RuleTable& rules);
 /// Empty unless its rule polices, and the meter means the same by it.
 std::optional<Shares::Terms> terms_of(const PresentRate& present, const detect::RuleTable& rules);
 

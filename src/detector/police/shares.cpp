@@ -18,6 +18,7 @@ constexpr Duration kExcessKept = 50ms;
 /// The same excess counts for this long after its readings have stopped, as they do while nodes take up new rules.
 constexpr Duration kExcessOutlasts = 2s;
 constexpr double kExcessMargin = 1.25;
+constexpr double kLooselyHeld = 2;
 /// While less than this share of the traffic is excess, only a part of that is dropped, and up to 1.1 times the limit
 /// passes. Otherwise all TCP senders would lose packets at once, and back off together.
 constexpr double kSoftUpTo = 1.0 / 3;
@@ -37,10 +38,10 @@ double pass_of(const Rate& rate, const Rate& limit) {
 
 }  // namespace
 
-const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms find) {
+const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms terms_of) {
   auto found = entries_.find(present.subject);
   if (found == entries_.end() || found->second.is_retired) {
-    std::optional<Terms> terms = find(present);
+    std::optional<Terms> terms = terms_of(present);
     if (!terms) {
       return nullptr;
     }
@@ -75,7 +76,7 @@ void Shares::judge(Entry& entry) {
     }
   }
   Share& share = entry.share;
-  const Rate left = remainder(entry, offered, at);
+  const Rate left = remainder(entry, offered, kExcessMargin, at);
   const double pass = pass_of(left, entry.terms.limit);
   entry.passed = pass < 1 ? left * pass : Rate{};
   if (at >= entry.excess_since + kExcessKept) {
@@ -86,11 +87,12 @@ void Shares::judge(Entry& entry) {
   share.offered.rate = offered;
   share.limit = entry.terms.limit;
   // The narrower ones' readings of the same bins may still be on their way, so a rise must be read twice.
-  share.pass = entry.terms.may_be_wider ? pass_of(remainder(entry, confirmed, at), share.limit) : pass;
+  share.pass = entry.terms.may_be_wider ? pass_of(remainder(entry, confirmed, kExcessMargin, at), share.limit) : pass;
+  share.is_loose = share_of(remainder(entry, confirmed, 1, at), share.limit) * share.pass > kLooselyHeld;
   share.until = at + kReadingLasts;
 }
 
-Rate Shares::remainder(const Entry& outer, const Rate& offered, Time at) const {
+Rate Shares::remainder(const Entry& outer, const Rate& offered, double margin, Time at) const {
   const Subject subject = outer.share.offered.subject;
   const auto narrower = narrower_.find(subject);
   if (narrower == narrower_.end()) {
@@ -98,37 +100,37 @@ Rate Shares::remainder(const Entry& outer, const Rate& offered, Time at) const {
   }
   Rate excess;
   Rate passed;
-  for (const auto& [inside, is_held] : narrower->second) {
+  for (const Subject inside : narrower->second) {
     const Entry& entry = entries_.at(inside);
     if (entry.share.until + kExcessOutlasts <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
       continue;
     }
     excess = sum_of(excess, highest(entry.excess[0], entry.excess[1]));
-    const auto next = std::ranges::find_if(entry.terms.wider, [&](const Wider& wider) {
-      const auto found = entries_.find(wider.subject);
-      return wider.subject == subject || (found != entries_.end() && found->second.passed != Rate{});
+    const auto next = std::ranges::find_if(entry.terms.wider, [&](const Subject wider) {
+      const auto found = entries_.find(wider);
+      return wider == subject || (found != entries_.end() && found->second.passed != Rate{});
     });
     // What it lets through is sure to be left, unless another limit lies between.
-    passed = is_held && entry.share.until > at && next->subject == subject ? sum_of(passed, entry.passed) : passed;
+    passed = entry.share.until > at && *next == subject ? sum_of(passed, entry.passed) : passed;
   }
-  return highest(sum_of(offered, excess * -kExcessMargin), lowest(passed, offered));
+  return highest(sum_of(offered, excess * -margin), lowest(passed, offered));
 }
 
 void Shares::link(Subject subject, const Terms& terms, bool is_linked) {
-  for (const Wider& wider : terms.wider) {
-    auto& inside = narrower_[wider.subject];
+  for (const Subject wider : terms.wider) {
+    auto& inside = narrower_[wider];
     if (is_linked) {
-      inside[subject] = wider.holds_all;
+      inside.insert(subject);
     } else if (inside.erase(subject); inside.empty()) {
-      narrower_.erase(wider.subject);
+      narrower_.erase(wider);
     }
   }
 }
 
-void Shares::restate(FindTerms find) {
+void Shares::restate(FindTerms terms_of) {
   narrower_.clear();
   for (auto& [subject, entry] : entries_) {
-    const std::optional<Terms> terms = find(entry.share.offered);
+    const std::optional<Terms> terms = terms_of(entry.share.offered);
     entry.is_retired = !terms;
     if (entry.is_retired) {
       entry.share.pass = 1;
@@ -156,9 +158,9 @@ void Shares::each(Time now, absl::FunctionRef<void(const Share&, double pass)> v
       continue;
     }
     double pass = entry.share.pass;
-    for (const Wider& wider : entry.terms.wider) {
-      const auto found = entries_.find(wider.subject);
-      if (wider.holds_all && found != entries_.end() && found->second.share.until > now &&
+    for (const Subject wider : entry.terms.wider) {
+      const auto found = entries_.find(wider);
+      if (found != entries_.end() && found->second.share.until > now &&
           (entry.terms.is_dry || !found->second.terms.is_dry)) {
         pass *= found->second.share.pass;
       }

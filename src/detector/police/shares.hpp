@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
@@ -23,16 +24,11 @@ inline constexpr Duration kReadingLasts = std::chrono::milliseconds(400);
 /// a flood on one host would cost its neighbours their traffic too.
 class Shares {
  public:
-  struct Wider {
-    Subject subject{};
-    /// It counts all of the narrower one's packets, and not only some.
-    bool holds_all = true;
-  };
   /// What this node's own rules say of a subject.
   struct Terms {
     Rate limit;
-    /// The policed limits that count some of the same packets and give way to this one, narrowest first.
-    std::vector<Wider> wider;
+    /// The subjects that count all of its packets, narrowest first.
+    std::vector<Subject> wider;
     /// Others may name it among theirs.
     bool may_be_wider = false;
     /// Its packets are only counted, so it changes nothing for the subjects whose packets are dropped.
@@ -47,19 +43,25 @@ class Shares {
     Rate limit;
     /// Of what the narrower limits leave.
     double pass = 1;
+    /// Far more than its limit is likely to pass, because a narrower flood is too large to tell what that leaves.
+    bool is_loose = false;
     /// After this, all passes.
     Time until;
   };
 
   /// Takes one of a meter's readings, in any order. Null if the subject is not policed. Otherwise valid until the next
   /// change.
-  const Share* take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms find);
+  const Share* take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms terms_of);
   /// For new rules. A subject's readings outlast a change of its terms.
-  void restate(FindTerms find);
+  void restate(FindTerms terms_of);
   /// Forgets the subjects whose readings have run out.
   void expire(Time now);
 
-  [[nodiscard]] bool has(Subject subject) const { return entries_.contains(subject); }
+  /// Null if it has no readings.
+  [[nodiscard]] const Share* find(Subject subject) const {
+    const auto found = entries_.find(subject);
+    return found != entries_.end() ? &found->second.share : nullptr;
+  }
   /// It may stay true after the readings have run out, until expire().
   [[nodiscard]] bool drops_any() const {
     return std::ranges::any_of(entries_, [](const auto& one) { return one.second.share.pass < 1; });
@@ -90,12 +92,12 @@ class Shares {
 
   void link(Subject subject, const Terms& terms, bool is_linked);
   void judge(Entry& entry);
-  /// What is left of a subject's rate once the narrower limits have dropped their excess. In doubt it is less.
-  [[nodiscard]] Rate remainder(const Entry& outer, const Rate& offered, Time at) const;
+  /// What is left of a subject's rate once the narrower limits have dropped their excess.
+  [[nodiscard]] Rate remainder(const Entry& outer, const Rate& offered, double margin, Time at) const;
 
   absl::flat_hash_map<Subject, Entry> entries_;
-  /// For each subject, those that name it as wider, and whether it holds all of them.
-  absl::flat_hash_map<Subject, absl::flat_hash_map<Subject, bool>> narrower_;
+  /// For each subject, those that name it as wider.
+  absl::flat_hash_map<Subject, absl::flat_hash_set<Subject>> narrower_;
 };
 
 }  // namespace tallycast::police

@@ -26,16 +26,6 @@ bool includes_kind(const TrafficMatch& wider, const TrafficMatch& other) {
          lists(wider.destination_ports, other.destination_ports);
 }
 
-bool share_packets(const TrafficMatch& one, const TrafficMatch& other) {
-  const auto agree = [](const auto& field, const auto& others) { return !field || !others || field == others; };
-  const auto meet = [](const auto& ports, const auto& others) {
-    return ports.empty() || others.empty() || std::ranges::find_first_of(ports, others) != ports.end();
-  };
-  return agree(one.protocol, other.protocol) && agree(one.tcp_flags, other.tcp_flags) &&
-         agree(one.fragment, other.fragment) && meet(one.source_ports, other.source_ports) &&
-         meet(one.destination_ports, other.destination_ports);
-}
-
 /// Limits for hosts are served before those for prefixes, and a kind before any that includes it.
 auto order_of(const TargetRule* rule) {
   const TrafficMatch& match = rule->match;
@@ -92,6 +82,11 @@ void cover(DropPlan& plan, ingest::DropRule rule, const DropPlanner& planner) {
   plan.rules.push_back(std::move(rule));
 }
 
+bool is_dry_run(const std::string& group, const Policy& policy) {
+  const Group* const owner = policy.groups.named(group);
+  return owner != nullptr && owner->is_dry_run;
+}
+
 /// Makes it a dry run, or refuses it, if the groups of any of its addresses say so.
 void follow_groups(DropPlan& plan, const Prefix& prefix, const Policy& policy) {
   const auto group_of = [&](const Prefix& part) { return policy.groups.deciding(Group::Setting::kResponse, part); };
@@ -123,17 +118,16 @@ std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner&
   Shares::Terms terms{.limit = rule->rule.limit, .may_be_wider = policy.targets.policing() > 1};
   std::ranges::sort(limits, {}, order_of);
   for (const TargetRule* const other : limits) {
-    if (other->rule.polices && order_of(other) > order_of(rule) && share_packets(rule->match, other->match)) {
-      const Prefix around = policy.targets.target_of(*other, prefix, *tracked);
-      terms.wider.push_back({subject_of(ingest::target_of(around, other->id)),
-                             includes_kind(other->match, rule->match) && around.contains(prefix)});
+    const Prefix around = policy.targets.target_of(*other, prefix, *tracked);
+    if (other->rule.polices && order_of(other) > order_of(rule) && includes_kind(other->match, rule->match) &&
+        around.contains(prefix)) {
+      terms.wider.push_back(subject_of(ingest::target_of(around, other->id)));
     }
   }
   const Key key = planner.table->find(*tracked).value_or(Key{});
-  terms.wider.push_back({subject_of(key)});
+  terms.wider.push_back(subject_of(key));
   std::ranges::copy(police::sums_around(key, *planner.rules), std::back_inserter(terms.wider));
-  const Group* const owner = policy.groups.named(rule->rule.name);
-  terms.is_dry = rule->names_police && owner != nullptr && owner->is_dry_run;
+  terms.is_dry = is_dry_run(rule->rule.name, policy);
 
   DropPlan plan{prefix, detect::full_name(rule->rule.name, rule->is_for_hosts, describe(rule->match)), terms};
   std::vector<Prefix> except = tracked_parts(prefix, *planner.table, false);
@@ -151,6 +145,7 @@ std::optional<DropPlan> plan_keys(const PresentRate& subject, const DropPlanner&
   if (!plan.terms) {
     return std::nullopt;
   }
+  plan.terms->is_dry = is_dry_run(plan.rule, *planner.policy);
   if (const std::optional<Key> key = key_of(subject.subject)) {
     plan.prefix = raw(*key) < table.keys() && !table.retired(*key) ? table.prefix_of(*key) : std::nullopt;
     if (!plan.prefix) {
@@ -160,7 +155,6 @@ std::optional<DropPlan> plan_keys(const PresentRate& subject, const DropPlanner&
     cover(plan, {.to = *plan.prefix, .except = tracked_parts(*plan.prefix, table, false)}, planner);
     follow_groups(plan, *plan.prefix, *planner.policy);
   } else if (const Group* const group = planner.policy->groups.named(plan.rule)) {
-    plan.terms->is_dry = group->is_dry_run;
     for (const Prefix& prefix : std::set(group->prefixes.begin(), group->prefixes.end())) {
       for (const Prefix& part : is_filled(prefix, table) ? std::vector{prefix} : tracked_parts(prefix, table, true)) {
         cover(plan, {.to = part}, planner);

@@ -151,6 +151,38 @@ TEST_F(DropBookTest, NeighboursLoseNothingWhileNodesTakeUpANewLimitForTheFlooded
   EXPECT_THAT(pass("10.0.0.1"), DoubleNear(0.02, 1e-9));
 }
 
+TEST_F(DropBookTest, KindsThatOnlyMayOverlapAreEachHeld) {
+  use(
+      policed_group("response = 'police'\n[[group.limit]]\nmatch = {fragment = true}\nhost_pps = 1000\n"
+                    "[[group.limit]]\nmatch = {protocol = 'udp'}\nhost_pps = 1000"));
+  read({target("10.0.0.1", 5000, "udp"), target("10.0.0.1", 5000, "fragments")});
+  EXPECT_EQ(book.table(now).rules.size(), 2);
+}
+
+TEST_F(DropBookTest, NamesAWiderLimitThatItHoldsOnlyLoosely) {
+  use(policed_group("host_pps = 1000\npps = 3000\nresponse = 'police'"));
+  read({prefix("10.0.0.0/23", 102'000), target("10.0.0.1", 100'000)});
+  EXPECT_THAT(book.report(now).problems, IsEmpty());
+  read({prefix("10.0.0.0/23", 120'000), target("10.0.0.1", 100'000)});
+  EXPECT_THAT(book.report(now).problems, ElementsAre(HasSubstr("a far larger flood inside it")));
+}
+
+TEST_F(DropBookTest, AGroupsOwnLimitsAreADryRunWhoeverChoosesToPoliceThem) {
+  const std::string rules = policed_group("response = 'police'") +
+                            "[[group]]\nname = 'one'\nprefixes = ['10.0.2.0/23']\nhost_pps = 1000\npps = 1000\n";
+  for (const bool is_dry : {true, false}) {
+    use(rules + (is_dry ? "dry_run = true" : ""));
+    read({target("10.0.2.1", 2000), prefix("10.0.2.0/23", 50'000)});
+    EXPECT_EQ(pass("10.0.2.1") == 1, is_dry);
+    ingest::DropCounts counts;
+    for (const ingest::DropRule& rule : book.table(now).rules) {
+      counts[rule.id] = {0, is_dry ? 30U : 7U};
+    }
+    book.count(counts, now);
+    EXPECT_EQ(book.report(now).subjects.at(0).dropped.packets, is_dry ? 30 : 7);
+  }
+}
+
 TEST_F(DropBookTest, LeavesStrangersAndUntrackedAddressesAlone) {
   use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/8']\nhost_pps = 100\nsum_pps = 1000\nresponse = 'police'\n"
       "on_sum = 'police'");
@@ -199,7 +231,7 @@ TEST(PolicingFields, RefusesWhatCannotWork) {
   refuses("response = 'police'\nthen = 'police'", "but must be \"blackhole\"");
   refuses("on_sum = 'police'", "needs sum_pps");
   refuses("sum_pps = 1\non_sum = 'police'\nthen_on_sum = 'blackhole'", "a sum proves no address");
-  refuses("pps = 1\ndry_run = true", "polices nothing");
+  refuses("pps = 1\ndry_run = true", "no limit is policed");
   refuses("[[group.limit]]\nmatch = {protocol = 'udp'}\npps = 1\nresponse = 'blackhole'", "can only be \"police\"");
   for (const InputSpec& input : {InputSpec{.replicas = {0}, .listener = ingest::ExporterOptions{}},
                                  InputSpec{.replicas = {0}, .pcap = "in.pcap"},
