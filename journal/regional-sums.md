@@ -68,7 +68,6 @@ In one run of `meter_benchmark` with 1,200 replicas and the same limit, on a bus
 - Sending at once only the sums above an eighth or a quarter of the region's share, and repeating fewer, took 598 Mbit/s down to 573, 554 and at best 515. Most of what crosses is the sweeps of light keys, so the simpler rule stayed.
 - The tally's first index was a hash map, and each record waited for three cache misses in turn. Finding a batch's rows before using any took it from 13,700 samples of a profile to 6,300, beside 3,500 for the cells.
 
-## What to try next
+## What came next
 
-No key rests on a map, since no round fills a window there, and that is most of a carpet's cost. Turns by the traffic's date would let all regions rest the same keys.
-Cells walk a chain when many pages are open at once, which is a third of their time. A meter sends each frame to twelve switches, 160,000 datagrams a second in all, and two meters of one region both send everything.
+[A later entry](light-keys-on-a-map.md) leaves light records out, lets a carpet's keys rest, and has the runs that meet the target.

@@ -24,12 +24,15 @@ Seed 22089 is probably a third. Two cores die within 8 ms, and a replica must tr
 
 The first is fixed: a core covers for no other until it has worked for 650 ms.
 
-The second is open. A meter that hears another's new run could send its large sums of the last 650 ms again, which the rule of the greatest makes harmless. That needs a bound, since a carpet leaves millions of rows to look through.
+The second is fixed: a meter that hears another's new run sends its sums of the last 650 ms again, in the room that newer ones leave. The rule of the greatest makes that harmless.
+
+The third was not traced. A flag cannot start from traffic that is over 650 ms old, so two tries at far cores can still be too late.
 
 ## Test
 
-`ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook`, and the mutant `returned_core_covers`. Seed 758 passes, and seeds 387 and 22089 still fail. One lost core at a time missed nothing in those runs.
+`ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook` and `AStandInThatHasJustRestartedGivesTheFloodsThatPassedWhileItWasDown`, with the mutants `returned_core_covers` and `new_meter_is_not_told`.
+Seeds 387 and 22089 no longer show it, and passed before this fix too. With it, 830 fresh seeds passed.
 
 ## Cost
 
-None.
+When a meter starts, each other one sends about 20,000 sums more.

@@ -1,26 +1,39 @@
 #include "sim/world/audit.hpp"
 
+#include "protocol/base/prefetch.hpp"
+
 namespace tallycast::sim {
 namespace {
 
 /// A publisher that has said nothing for this long must be named, however short a time the reader has run.
 constexpr Duration kSurelyNamed = 400ms;
 constexpr std::size_t kManyUpdates = 256;
+constexpr std::size_t kUpdatesAhead = 8;
 
-/// In a large cluster the same keys come from hundreds of publishers, and each is visited only once.
-void for_each_key(std::span<const History::Published* const> updates, std::span<const std::vector<Counts>> totals,
-                  const auto& visit) {
-  std::vector<std::vector<std::uint8_t>> seen;
-  for (const std::vector<Counts>& keys : totals.first(updates.size() > kManyUpdates ? totals.size() : 0)) {
-    seen.emplace_back(keys.size());
-  }
-  for (const History::Published* const update : updates) {
-    for (const Entry& entry : update->entries) {
-      if (seen.empty() || std::exchange(seen[update->variable][raw(entry.key)], 1) == 0) {
-        visit(update->variable, entry.key);
+/// Returns the variables and keys that it has added to. In a large cluster the same keys come from hundreds of
+/// publishers, and each is then given only once.
+std::vector<std::pair<std::uint32_t, Key>> add_updates(std::span<const History::Published* const> updates,
+                                                       std::vector<std::vector<Counts>>& by_variable) {
+  std::vector<std::pair<std::uint32_t, Key>> keys;
+  std::vector<bool> seen(updates.size() > kManyUpdates && !by_variable.empty() ? by_variable[0].size() : 0);
+  for (std::size_t nth = 0; nth < updates.size(); ++nth) {
+    prefetch_all(std::span(updates[std::min(nth + kUpdatesAhead, updates.size() - 1)]->entries));
+    const std::uint32_t variable = updates[nth]->variable;
+    for (const auto& [key, counts] : updates[nth]->entries) {
+      if (variable >= by_variable.size() || raw(key) >= by_variable[variable].size()) {
+        by_variable.resize(std::max<std::size_t>(by_variable.size(), variable + 1));
+        by_variable[variable].resize(raw(key) + 1);
+      }
+      by_variable[variable][raw(key)] += counts;
+      if (variable > 0 || raw(key) >= seen.size()) {
+        keys.emplace_back(variable, key);
+      } else if (!seen[raw(key)]) {
+        seen[raw(key)] = true;
+        keys.emplace_back(variable, key);
       }
     }
   }
+  return keys;
 }
 
 }  // namespace
@@ -71,15 +84,9 @@ void Audit::check_recent() {
       }
     }
   }
-  for (const History::Published* const update : added) {
-    for (const Entry& entry : update->entries) {
-      expected_.resize(std::max<std::size_t>(expected_.size(), update->variable + 1));
-      std::vector<Counts>& totals = expected_[update->variable];
-      totals.resize(std::max<std::size_t>(totals.size(), raw(entry.key) + 1));
-      totals[raw(entry.key)] += entry.counts;
-    }
+  for (const auto& [variable, key] : add_updates(added, expected_)) {
+    compare(variable, key);
   }
-  for_each_key(added, expected_, [this](std::uint32_t variable, Key key) { compare(variable, key); });
 }
 
 bool Audit::every_key(const std::function<bool(std::uint32_t variable, Key key)>& holds) const {

@@ -71,6 +71,7 @@ class Judge {
   [[nodiscard]] std::span<std::uint8_t> keep_awake(std::span<std::uint8_t> records, std::uint64_t first_bin) const {
     return resting_.keep_awake(records, map_->size() > 1 ? std::optional(first_bin) : std::nullopt);
   }
+  [[nodiscard]] const Resting& resting() const { return resting_; }
   [[nodiscard]] Listing& listing() { return listing_; }
   /// What has risen through its limit. The caller empties it.
   [[nodiscard]] std::vector<RatePeak>& risen() { return risen_; }

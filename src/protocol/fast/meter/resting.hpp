@@ -30,6 +30,10 @@ class Resting {
     const std::uint32_t place = raw(key) >> skipped_bits_;
     return ((bits_[place / 64] >> (place % 64)) & 1U) != 0;
   }
+  /// On a map, for a slice that begins with this bin.
+  [[nodiscard]] bool leaves_out(Key key, std::uint64_t first_bin) const {
+    return !keys_.empty() && has(key) && ((turns_at(first_bin) >> turn_of(key)) & 1U) == 0;
+  }
   void wake_if(const auto& wakes) {
     std::erase_if(keys_, [&](Key key) { return wakes(key) && flip(key); });
   }

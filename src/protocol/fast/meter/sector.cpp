@@ -113,10 +113,14 @@ void Sector::take(const Intake& intake, Time now) {
   }
   for (const Intake::Import& import : intake.imports()) {
     sums_.clear();
-    std::ranges::copy_if(intake.sums_of(import), std::back_inserter(sums_),
-                         [this](const RegionalSum& sum) { return division_.sector_of(sum.key) == nth_; });
+    // Far regions learn of a flood later, and go on sending all of it meanwhile.
+    const Heading& heading = import.piece.heading;
+    std::ranges::copy_if(intake.sums_of(import), std::back_inserter(sums_), [&](const RegionalSum& sum) {
+      return division_.sector_of(sum.key) == nth_ &&
+             (heading.interval_bins > 0 || !judge_.resting().leaves_out(sum.key, heading.first_bin));
+    });
     batch_.clear();
-    tally_->learn(import.piece.heading, sums_, batch_, ingresses_);
+    tally_->learn(heading, sums_, batch_, ingresses_);
     add_batch(import.piece, now);
   }
 }

@@ -1,0 +1,31 @@
+# 12201. A node on a full host showed no weakness in time
+
+Status: open
+
+## Found by
+
+`world` on 0.11.0, where 16 of 51 misses had no weakness shown within 2 s. Another run had 82 of 146.
+
+## How it showed
+
+Nearly all weaknesses were shown at 0.9, 1.9, 2.9 s and so on, and some replicas showed none for over 2 s.
+
+## Cause
+
+The fast lane had found them. But threads in real time filled the cores, so the kernel gave all ordinary threads 50 ms in each second. A thousand of those waited, each for a slice of 3 ms, and the monitor was one of them.
+The monitor also logged new problems before it gave out its report, and the log waits for another ordinary thread. A stall that had ended left no trace for a later scrape.
+
+## Fix
+
+The monitor runs at nice -19, and it and the threads that answer HTTP ask for slices of 0.3 ms. It gives out its report first, and keeps `stalled` as a lapse.
+A thread in real time could have told the benchmark of each stall in time, but no user, so there is none.
+
+What is left: where ordinary threads run only once a second, 2 s cannot be assured. With only the priorities changed, a carpet on `world` left 1 of 6 misses unreported.
+
+## Test
+
+`Monitor.ANodeThatStandsStillIsBlindWithinTwoSecondsAndUntilItGoesOn` has the lapse. The priorities have only the benchmark.
+
+## Cost
+
+None was measured.
