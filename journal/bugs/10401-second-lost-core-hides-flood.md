@@ -18,7 +18,7 @@ The datagrams of the two seeds show two causes.
 1. A replica made up for dead ways only if none of its ways worked. Its own core had just returned and so passed for one, and the third core got neither its signals nor a request for past rises. That is seed 758.
 2. A replica lost its own core, and turned to one that had restarted some 30 ms before. That meter lacked the sums which were sent while it was down, and so had no past rise to give. That is seed 387.
 
-Seed 22089 is probably a third. Two cores die within 8 ms, and a replica must try the second before the third. By then the rise may be over 650 ms old.
+Seed 22089 is a third. Two cores die within 8 ms, and a replica must try the second before the third. By then the rise may be over 650 ms old.
 
 ## Fix
 
@@ -26,12 +26,13 @@ The first is fixed: a core covers for no other until it has worked for 650 ms.
 
 The second is fixed: a meter that hears another's new run sends its sums of the last 650 ms again, in the room that newer ones leave. The rule of the greatest makes that harmless.
 
-The third was not traced. A flag cannot start from traffic that is over 650 ms old, so two tries at far cores can still be too late.
+The third is open, and is reported: the replica says that rates have been lost. It waits a round trip for the dead second core, and needs another for the third, by when the flood is over 650 ms old.
+Turning to two cores at once would close it, but would triple the signals of every needless failover.
 
 ## Test
 
 `ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook` and `AStandInThatHasJustRestartedGivesTheFloodsThatPassedWhileItWasDown`, with the mutants `returned_core_covers` and `new_meter_is_not_told`.
-Seeds 387 and 22089 no longer show it, and passed before this fix too. With it, 830 fresh seeds passed.
+Seeds 387 and 758 pass, as did 830 fresh ones. Seed 22089 still fails.
 
 ## Cost
 
