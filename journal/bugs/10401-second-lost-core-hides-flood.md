@@ -18,18 +18,22 @@ The datagrams of the two seeds show two causes.
 1. A replica made up for dead ways only if none of its ways worked. Its own core had just returned and so passed for one, and the third core got neither its signals nor a request for past rises. That is seed 758.
 2. A replica lost its own core, and turned to one that had restarted some 30 ms before. That meter lacked the sums which were sent while it was down, and so had no past rise to give. That is seed 387.
 
-Seed 22089 is probably a third. Two cores die within 8 ms, and a replica must try the second before the third. By then the rise may be over 650 ms old.
+Seed 22089 is a third. Two cores die within 8 ms, and a replica must try the second before the third. By then the rise may be over 650 ms old.
 
 ## Fix
 
 The first is fixed: a core covers for no other until it has worked for 650 ms.
 
-The second is open. A meter that hears another's new run could send its large sums of the last 650 ms again, which the rule of the greatest makes harmless. That needs a bound, since a carpet leaves millions of rows to look through.
+The second is fixed: a meter that hears another's new run sends its sums of the last 650 ms again, in the room that newer ones leave. The rule of the greatest makes that harmless.
+
+The third is open, and is reported: the replica says that rates have been lost. It waits a round trip for the dead second core, and needs another for the third, by when the flood is over 650 ms old.
+Turning to two cores at once would close it, but would triple the signals of every needless failover.
 
 ## Test
 
-`ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook`, and the mutant `returned_core_covers`. Seed 758 passes, and seeds 387 and 22089 still fail. One lost core at a time missed nothing in those runs.
+`ACoreThatHasJustReturnedHidesNoFloodThatALostStandInTook` and `AStandInThatHasJustRestartedGivesTheFloodsThatPassedWhileItWasDown`, with the mutants `returned_core_covers` and `new_meter_is_not_told`.
+Seeds 387 and 758 pass, as did 830 fresh ones. Seed 22089 still fails.
 
 ## Cost
 
-None.
+When a meter starts, each other one sends about 20,000 sums more.
