@@ -56,7 +56,7 @@ class Summer {
       const bool repeats = began >= repeat;
       repeat = repeats ? began + kRepeatInterval : repeat;
       announce(began, repeats);
-      if (!totals_.work() && !more) {
+      if (!more) {
         std::this_thread::sleep_until(began + std::chrono::microseconds(setup_.rest_us));
       }
     }

@@ -112,7 +112,7 @@ void Loop::run(const std::stop_token& stop) {
     is_dozing_.store(machine_->dozes(), std::memory_order_relaxed);
     Wakers wakers;
     if (!work_->is_frozen()) {
-      wakers.set(raw(Queue::kUrgent));
+      wakers.set(raw(Queue::kUrgent), unfinished_ || !work_->naps());
       wakers.set(raw(Queue::kReplies), !listened_until_ && (!is_dozing() || awaited_reads_ > 0));
     }
     const bool unfinished = unfinished_;

@@ -31,6 +31,8 @@ class Loop : public Network {
     virtual std::deque<Context>& contexts() = 0;
     /// While this holds, a turn is only before_poll, and input waits in the socket.
     virtual bool is_frozen() { return false; }
+    /// While this holds, no datagram wakes the thread.
+    virtual bool naps() { return false; }
     /// Takes a datagram that is for a Proposer, or that it overhears.
     virtual void tell_proposer(NodeId from, Bytes datagram) = 0;
     /// A frame that `node` has signed has come from an address that the cluster lacks.

@@ -11,6 +11,8 @@ namespace {
 /// A longer read lets ticks pass between its parts.
 constexpr std::size_t kKeysReadAtOnce = 16'384;
 constexpr Duration kRestOfLongRead = std::chrono::microseconds(50);
+/// A reader waits this long for the end of a nap that has made the totals stale, and ends none that is shorter.
+constexpr Duration kWaitForTurn = std::chrono::microseconds(1500);
 /// A reader that loses its core every time gets a stale answer in the end.
 constexpr int kMostTriesOfRead = 3;
 /// Moving so many counts that are held back takes about 0.1 ms.
@@ -187,8 +189,26 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
       rested = Clock::now();
     }
   }
-  const Time now = Clock::now();
-  return Reading(totals_.freshness(shards, bound, now), std::move(totals), now);
+  Time now = Clock::now();
+  Freshness freshness = totals_.freshness(shards, bound, now);
+  if (!is_long && refresh(held, freshness.age, bound, now)) {
+    if (!totals_.read_own(variable, keys, totals, shards)) {
+      return std::nullopt;
+    }
+    freshness = totals_.freshness(shards, bound, now = Clock::now());
+  }
+  return Reading(std::move(freshness), std::move(totals), now);
+}
+
+/// The reader does not take the turn itself, since that would call observers on its thread.
+bool ReplicaDriver::refresh(std::unique_lock<std::mutex>& held, std::optional<Duration> age, Duration bound, Time now) {
+  const Duration napped = now - turned_at_;
+  if (!age || *age <= bound || *age - napped > bound || napped < kWaitForTurn || !naps() || !may_wait(held) ||
+      is_frozen_) {
+    return false;
+  }
+  wake();
+  return turned_.wait_for(held, kWaitForTurn, [&] { return turned_at_ >= now; });
 }
 
 /// The thread that publishes moves the counts in parts, and signals between them. It makes no update meanwhile, which
@@ -371,7 +391,9 @@ void ReplicaDriver::on_turn(Time now) {
     abandon_calls();
   }
   Audience::on_turn(now);
-  if (!is_frozen_ && !std::exchange(has_thawed_, true)) {
+  if (!is_frozen_) {
+    has_thawed_ = true;
+    turned_at_ = now;
     turned_.notify_all();
   }
 }

@@ -52,6 +52,7 @@ class ReplicaDriver final : public Driver, private Audience {
  private:
   Machine& machine() override { return fast().publishes() ? static_cast<Machine&>(totals_) : replica_; }
   bool is_frozen() override { return is_frozen_; }
+  bool naps() override { return !fast().publishes() && loop().is_dozing() && !is_awaited(); }
   void before_poll() override;
   void on_no_memory() override;
   void grow(std::uint32_t variable, std::uint32_t keys) override;
@@ -68,6 +69,8 @@ class ReplicaDriver final : public Driver, private Audience {
     return held.owns_lock() && !stopping_ && loop().started();
   }
   void collect();
+  /// Returns whether a turn has come that may make totals of this age fresh. It waits for no other node.
+  bool refresh(std::unique_lock<std::mutex>& held, std::optional<Duration> age, Duration bound, Time now);
 
   Relay relay_{*this};
   bool observes_rates_ = false;
@@ -75,6 +78,7 @@ class ReplicaDriver final : public Driver, private Audience {
   std::mutex starting_or_stopping_;
   bool stopping_ = false;
   std::condition_variable turned_;
+  Time turned_at_;
   /// Held throughout a long read, and taken before the driver's lock.
   std::mutex reading_long_;
   /// A long read is under way, so the totals must stand still.

@@ -1,9 +1,7 @@
 #include "runtime/threads/witness_loop.hpp"
 
-#include <algorithm>
-#include <utility>
-
 #include "protocol/exact/sums/timing.hpp"
+#include "protocol/machine/load.hpp"
 #include "runtime/os/real_time_turns.hpp"
 
 namespace tallycast {
@@ -11,34 +9,14 @@ namespace {
 
 /// A query waits for up to this long, and is repeated after twice as long.
 constexpr Duration kCycle = sums::kDiskPoll / 2;
-
-/// Whether so much arrives that the saving is worth the wait.
-class Load {
- public:
-  bool is_heavy(std::uint64_t updates, Time now) {
-    if (now - since_ >= kSpan) {
-      const auto spans = static_cast<std::uint64_t>((now - std::exchange(since_, now)) / kSpan);
-      is_heavy_ = (updates - std::exchange(updates_, updates)) / spans >= kHeavyUpdates;
-    }
-    return is_heavy_;
-  }
-
- private:
-  /// That is 20,000 a second.
-  static constexpr Duration kSpan = std::chrono::milliseconds(20);
-  static constexpr std::uint64_t kHeavyUpdates = 400;
-
-  Time since_ = kLongAgo;
-  std::uint64_t updates_ = 0;
-  bool is_heavy_ = false;
-};
+constexpr std::uint64_t kHeavyAtWitness = 20'000;
 
 }  // namespace
 
 void WitnessLoop::run(const std::stop_token& stop) {
   Machine& machine = work().machine();
   RealTimeTurns turns;
-  Load load;
+  Load load(kHeavyAtWitness);
   while (!stop.stop_requested()) {
     auto held = lock();
     const Time began = Clock::now();
@@ -55,7 +33,8 @@ void WitnessLoop::run(const std::stop_token& stop) {
     }
     ++metrics().turns;
     flush();
-    const bool rests = load.is_heavy(metrics().updates_applied, now) && !is_unfinished && due > now + kAtLeisure;
+    load.note(metrics().updates_applied, now);
+    const bool rests = load.is_heavy() && !is_unfinished && due > now + kAtLeisure;
     held.unlock();
     turns.end_turn();
     if (rests) {

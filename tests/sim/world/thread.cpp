@@ -89,6 +89,8 @@ void Thread::deliver(const Packet& packet) {
     }
   } else if (dozing_ && lane_ == Lane::kFast && can_wait(kind)) {
     box.packets.emplace_back(packet, local_now());
+  } else if (dozing_ && lane_ == Lane::kExact && other_ == nullptr && role_of(node_) == Role::kReplica) {
+    box.packets.emplace_back(packet, std::nullopt);
   } else {
     box.packets.emplace_back(packet, kind == Kind::kFastWelcome ? std::optional(local_now()) : std::nullopt);
     wake(world_->now());

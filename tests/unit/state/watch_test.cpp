@@ -1,4 +1,4 @@
-// The queue behind the totals, and what a Watch samples and a meter recalls.
+// The queue behind the totals, and what a Watch samples.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -19,23 +19,33 @@ std::vector<Entry> merge_some(Totals& totals, std::vector<Entry> entries) {
   return entries;
 }
 
-// The totals use every key in the queue as an index, even where its count is zero.
-TEST(EntryQueue, NeverYieldsAKeyFromPastTheEndOfABlock) {
-  EntryQueue queue(3 * Columns::kRoom);
-  Columns entries;
-  rig::Random random(1);
-  for (int push = 0; push < 200; ++push) {
-    std::uint64_t position = queue.end();
-    queue.make_room(entries);
-    std::fill_n(entries.keys, Columns::kRoom, UINT32_MAX);
-    entries.size = random.below(kMaxBlockEntries);
-    std::fill_n(entries.keys, entries.size, 7);
-    queue.push(entries);
-    while (position < queue.end()) {
-      const KeyRun slice = queue.slice(position, queue.capacity());
-      ASSERT_EQ(std::count(slice.keys, slice.keys + slice.size, UINT32_MAX), 0) << push;
-      position += slice.size;
+// The totals use every key in the queue as an index.
+TEST(EntryQueue, GivesEachEntryOnceFromThePartOfItsKey) {
+  for (const std::uint32_t keys : {1U, 300U, 65'537U, 5'000'000U}) {
+    rig::Random random(keys);
+    EntryQueue queue(keys, random.engine());
+    OwnColumns entries;
+    std::uint64_t balance = 0;
+    const auto empty = [&](std::size_t part) {
+      for (const auto [key, counts] : queue.take(part)) {
+        ASSERT_TRUE(key < keys && queue.part_of(key) == part) << key;
+        balance -= (key + std::uint64_t{1}) * counts;
+      }
+    };
+    for (int push = 0; push < 2000; ++push) {
+      std::fill_n(entries.keys, Columns::kRoom, UINT32_MAX);
+      entries.size = random.below(kMaxBlockEntries);
+      for (std::size_t index = 0; index < entries.size; ++index) {
+        entries.keys[index] = random.below(keys);
+        entries.counts[index] = 1 + random.below(1000);
+        balance += (entries.keys[index] + std::uint64_t{1}) * entries.counts[index];
+      }
+      queue.push(entries, empty);
     }
+    for (std::size_t part = 0; part < queue.parts(); ++part) {
+      empty(part);
+    }
+    EXPECT_EQ(balance, 0U) << keys;
   }
 }
 
@@ -50,10 +60,8 @@ TEST(Totals, EveryReadIsExactWheneverTheQueueIsWorkedOff) {
       }
       // In some spells nothing but merge() empties the queue.
       const std::uint64_t choice = turn % 2000 < 1500 ? 9 : random.below(4);
-      while (choice == 0 && totals.work()) {
-      }
       std::vector<Key> asked(choice == 1 ? random.wide(9) : 0);
-      std::ranges::generate(asked, [&] { return static_cast<Key>(random.wide(11) % keys); });
+      std::ranges::generate(asked, [&] { return static_cast<Key>(random.wide(18) % keys); });
       std::vector<Counts> read(asked.size());
       totals.read(asked, read);
       ASSERT_TRUE(std::ranges::equal(read, asked, {}, {}, [&](Key key) { return expected[raw(key)]; })) << turn;

@@ -71,6 +71,8 @@ class Switch : public testing::Test {
     rig::Peer node(cluster, replica(index));
     Hello hello{1, now.time_since_epoch().count(), subscription_for(node.context, interest, groups)};
     hello.subscription.add(own);
+    // No two frames then share a datagram.
+    hello.route_bytes = 0;
     machine.receive(replica(index), node.frame(hello), now);
     ASSERT_EQ(Frame(self.take().at(0).bytes).kind(), Kind::kWelcome);
   }

@@ -23,7 +23,7 @@ class Path {
   std::size_t run(Duration length, std::uint16_t route_of_port = UINT16_MAX) {
     std::size_t trunk = 0;
     for (const Time end = now_ + length; now_ < end; now_ += 100ms) {
-      trunk = sizes_.on_hello(port_.context.self, route_of_port, now_);
+      trunk = sizes_.on_hello(port_.context.self, route_of_port, now_, takes_updates);
       for (const rig::Datagram& probe : fabric.take()) {
         ++probes;
         if (probe.bytes.size() <= out && random_.below(100) >= loss_percent) {
@@ -51,6 +51,7 @@ class Path {
   std::size_t back = SIZE_MAX;
   std::uint64_t loss_percent = 0;
   std::size_t probes = 0;
+  bool takes_updates = false;
   Buffer last_answer;
 
  private:
@@ -60,14 +61,17 @@ class Path {
   Time now_ = rig::kStart;
 };
 
-TEST(Trunks, NeedTheRoutesOfBothEndsAndNeverGoToAReplica) {
+TEST(Trunks, NeedTheRoutesOfBothEndsAndNeverGoToAReplicaThatTakesNoUpdates) {
   Path path(rig::witness(0));
   EXPECT_EQ(path.run(200ms), 8972U);
   EXPECT_EQ(path.run(200ms, 4000), 4000U);
   EXPECT_EQ(path.run(200ms, kMaxDatagram), kMaxDatagram);
   path.fabric.context.route_bytes = [] { return std::uint16_t{kMaxDatagram}; };
   EXPECT_EQ(path.run(200ms), kMaxDatagram);
-  EXPECT_EQ(Path(rig::replica(0)).run(200ms), 0U);
+  Path to_replica(rig::replica(0));
+  EXPECT_EQ(to_replica.run(200ms), 0U);
+  to_replica.takes_updates = true;
+  EXPECT_EQ(to_replica.run(200ms), 8972U);
   Cluster cluster = rig::small_cluster();
   cluster.tuning.datagram_bytes = kMinDatagramBytes;
   EXPECT_EQ(Path(rig::witness(0), cluster).run(200ms), kMinDatagramBytes);

@@ -1,66 +1,71 @@
-// A variable's most recent entries, in the order that they arrived.
+// The entries of one variable that have yet to be added to its totals.
 #pragma once
 
 #include <cstdint>
-#include <deque>
-#include <functional>
 #include <span>
+#include <vector>
 
 #include "protocol/base/pages.hpp"
-#include "protocol/exact/ledger/search.hpp"
 #include "protocol/wire/entries.hpp"
 
 namespace tallycast {
 
-/// A ring of keys and packed counts. Entries wait in one to be added to the totals, and in a meter's to be recalled.
-/// Positions count up through every lap. An update's entries are contiguous: the ring skips its end to keep them so.
+/// It is divided by key. A part's totals then fit a core's own cache, and a read has to empty only one part.
 class EntryQueue {
  public:
-  /// How far past a slice a reader may look, for the sake of vectors and prefetching.
-  static constexpr std::size_t kSlack = 512;
+  struct Item {
+    std::uint32_t key;
+    /// Packed.
+    std::uint32_t counts;
+  };
+  /// How far past a part's items a reader may look, to prefetch. The keys there are stale.
+  static constexpr std::size_t kSlack = 64;
 
-  /// Readers go through the ring in parts of this size, and prefetch this far ahead.
-  static constexpr std::size_t kPart = 128;
-  static constexpr std::size_t kReadAhead = 1024;
+  /// `random` staggers the parts, and the nodes that share a machine.
+  EntryQueue(std::uint32_t keys, std::uint64_t random);
 
-  explicit EntryQueue(std::size_t capacity);
+  [[nodiscard]] std::size_t parts() const { return ends_.size(); }
+  [[nodiscard]] std::size_t part_of(std::uint32_t key) const { return key >> shift_; }
 
-  [[nodiscard]] std::size_t capacity() const { return capacity_; }
-  [[nodiscard]] std::uint64_t end() const { return end_; }
-
-  /// Points the columns at the room for the next update, which costs up to 2 * Columns::kRoom of the oldest entries.
-  void make_room(Columns& entries);
-  /// Takes what has been decoded into that room. Counts that are too large to pack are kept aside for recall().
-  void push(const Columns& entries);
-
-  /// At most `count` entries from `position` on.
-  [[nodiscard]] KeyRun slice(std::uint64_t position, std::uint64_t count) const;
-  /// Starts fetching the room for the next few updates, which push() fetched too long ago if the node has slept.
+  /// Calls `empty(part)` for each that becomes full, which must take() it.
+  void push(const Columns& entries, const auto& empty) {
+    Item* const items = items_.all().data();
+    std::uint32_t* const ends = ends_.data();
+    const std::uint32_t* const keys = entries.keys;
+    const std::uint32_t* const counts = entries.counts;
+    const unsigned shift = shift_;
+    const std::uint32_t last = room_ - 1;
+    for (std::size_t index = 0, size = entries.size; index < size; ++index) {
+      const std::uint32_t key = keys[index];
+      const std::size_t part = key >> shift;
+      const std::uint32_t at = ends[part]++;
+      Item* const item = items + at + (part * kSkew);
+      *item = {key, counts[index]};
+      // A store that misses the cache holds up every later one.
+      __builtin_prefetch(item + kWriteAhead, 1);
+      if ((at & last) == last) [[unlikely]] {
+        empty(part);
+      }
+    }
+  }
+  /// Valid until the next push.
+  std::span<const Item> take(std::size_t part);
+  /// Starts fetching what the next pushes will write, which they fetched too long ago if the node has slept.
   void prefetch_room() const;
-  /// Starts fetching one part into the cache.
-  void prefetch(std::uint64_t position, bool counts_too) const;
-
-  /// Finds these keys' entries in the last `updates` pushes, as far as the ring still has them, and gives each to
-  /// `take` with its push's distance from the newest, which is 0. Oldest first. It costs half a nanosecond for each
-  /// entry.
-  void recall(std::span<const Key> keys, std::size_t updates,
-              const std::function<void(std::size_t, const Entry&)>& take) const;
 
  private:
-  void set_aside(const Columns& entries);
-  [[nodiscard]] std::uint64_t& start_of(std::uint64_t update) const { return starts_[update & (starts_.size() - 1)]; }
-  /// The oldest position that is sure to be intact.
-  [[nodiscard]] std::uint64_t begin() const { return end_ - std::min<std::uint64_t>(end_, capacity_ - Columns::kRoom); }
+  static constexpr std::size_t kWriteAhead = 24;
+  /// Parts lie this much further apart than their room, or they would compete for the same sets of the cache.
+  static constexpr std::size_t kSkew = 8;
 
-  std::size_t capacity_;
-  Pages<std::uint32_t> keys_;
-  Pages<std::uint32_t> counts_;
-  std::uint64_t end_ = 0;
-  std::size_t end_index_ = 0;
-  /// The position of each recent update.
-  Pages<std::uint64_t> starts_;
-  std::uint64_t updates_ = 0;
-  std::deque<std::pair<std::uint64_t, Counts>> set_aside_;
+  unsigned shift_;
+  /// For each part. It is a power of two.
+  std::uint32_t room_;
+  /// By part, and counted through the rooms of all. A part goes back to the start of its room only when that is full,
+  /// so reads do not bring the parts into step.
+  std::vector<std::uint32_t> ends_;
+  std::vector<std::uint32_t> begins_;
+  Pages<Item> items_;
 };
 
 }  // namespace tallycast

@@ -12,6 +12,8 @@ namespace tallycast {
 namespace {
 
 constexpr unsigned kAttemptsBeforeBackoff = 8;
+/// Merging so many updates takes as long as fetching one from memory.
+constexpr std::size_t kBodiesAhead = 3;
 
 Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
 
@@ -62,13 +64,14 @@ Totals& Ledger::totals_of(std::uint32_t variable) {
 }
 
 void Ledger::anticipate(Bytes train, std::size_t segment) const {
-  if (train.size() > segment) {
-    std::ranges::for_each(totals, &Totals::anticipate);
-  }
-  for (std::size_t at = 0; at + kHeaderBytes <= train.size(); at += segment) {
-    const std::size_t publisher = std::min<std::size_t>(index_of(Frame(train.subspan(at)).sender()), heard_.size() - 1);
-    streams.prefetch(publisher);
-    __builtin_prefetch(&heard_[publisher], 1);
+  for (std::size_t at = 0; at < train.size(); at += segment) {
+    Bytes rest = train.subspan(at, std::min(segment, train.size() - at));
+    while (const std::optional<Frame> frame = Frame::open(rest)) {
+      rest = rest.subspan(frame->bytes().size());
+      const std::size_t publisher = std::min<std::size_t>(index_of(frame->sender()), heard_.size() - 1);
+      streams.prefetch(publisher);
+      __builtin_prefetch(&heard_[publisher], 1);
+    }
   }
 }
 
@@ -431,6 +434,19 @@ void Ledger::save(Stream& stream, std::uint64_t number, Time now) {
   sum(stream, now);
   if (stream.has_early) {
     drain(stream, now);
+  }
+}
+
+void Ledger::save(std::span<const std::pair<Stream*, std::uint64_t>> streams_saved, Time now) {
+  if (streams_saved.size() > kBodiesAhead) {
+    std::ranges::for_each(totals, &Totals::anticipate);
+  }
+  for (std::size_t index = 0; index < streams_saved.size(); ++index) {
+    // An outlet's thread reads the bodies.
+    if (index + kBodiesAhead < streams_saved.size() && outlet == nullptr) {
+      retained.anticipate_unsummed(*streams_saved[index + kBodiesAhead].first);
+    }
+    save(*streams_saved[index].first, streams_saved[index].second, now);
   }
 }
 

@@ -48,6 +48,8 @@ class Ledger {
   void want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now);
   /// Two disks hold the stream up to `number`. Any node but a witness may then drop those bodies.
   void save(Stream& stream, std::uint64_t number, Time now);
+  /// The same for many streams, whose cache misses then overlap.
+  void save(std::span<const std::pair<Stream*, std::uint64_t>> streams_saved, Time now);
   /// Lets this much wait for its turn, if that is more than usual. The room shrinks again only when most is free.
   void make_room(std::size_t bytes);
   /// Forgets the early updates up to `number`.

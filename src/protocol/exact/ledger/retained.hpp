@@ -54,6 +54,8 @@ class Retained {
   [[nodiscard]] Bytes newest() const { return bytes_of(slot(next_ - 1)); }
   /// Starts fetching into the cache where find() will begin.
   void anticipate(const Stream& stream) const { __builtin_prefetch(&slot(stream.last_kept)); }
+  /// The same for the frame that is next to be summed, if it is one of the stream's last two.
+  void anticipate_unsummed(const Stream& stream) const;
   /// Adds a frame that is here to a list for another thread. Only one that is about to go is copied.
   void lend(Bytes frame, Frames& to) const;
 

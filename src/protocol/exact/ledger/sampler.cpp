@@ -1,7 +1,6 @@
 #include "protocol/exact/ledger/sampler.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace tallycast {
 namespace {
@@ -13,7 +12,7 @@ constexpr std::size_t kCrowded = 256;
 
 void Sampler::take(const Columns& entries) {
   passed_count_ = 0;
-  if ((step_.bytes == 0 || step_ == kNoEntries) && specials_.empty()) {
+  if ((step_.bytes == 0 || step_ == kNoEntries) && marked_.empty()) {
     return;
   }
   Bar bar;
@@ -35,25 +34,12 @@ void Sampler::take(const Columns& entries) {
   };
   search({entries.keys, entries.counts, entries.size}, filter_, bar, found_);
   std::size_t count = 0;
-  if (specials_.size() > kCrowded) {
+  if (marked_.size() > kCrowded) {
     refine(entries, bar);
-    // Then every special key is a marked one, and need not be looked up.
-    if (followed_.empty()) {
-      std::ranges::for_each(found_.filtered.all(), [&](std::uint32_t index) { passed_[count++] = entries[index]; });
-      found_.filtered.size = 0;
-    }
   }
   for (const std::uint32_t index : found_.filtered.all()) {
-    const Key key{entries.keys[index]};
-    const Counts counts = entries.counts_at(index);
-    bool passes = is_above(counts) != 0;
-    if (const auto special = specials_.find(key); special != specials_.end()) [[likely]] {
-      special->second.total += counts;
-      passes |= special->second.marked;
-    }
-    passed_[count].key = key;
-    passed_[count].counts = counts;
-    count += passes ? 1 : 0;
+    passed_[count] = entries[index];
+    count += marked_.size() > kCrowded || marked_.contains(passed_[count].key) ? 1 : is_above(passed_[count].counts);
   }
   for (const std::uint32_t index : found_.above.all()) {
     passed_[count] = entries[index];
@@ -67,15 +53,15 @@ void Sampler::set_step(Counts step) {
 }
 
 void Sampler::refine(const Columns& entries, Bar bar) {
-  std::size_t specials = 0;
+  std::size_t marks = 0;
   std::size_t above = found_.above.size;
   for (const std::uint32_t index : found_.filtered.all()) {
-    const std::uint64_t special = (is_special_[entries.keys[index] / 64] >> (entries.keys[index] % 64)) & 1U;
-    found_.filtered.room[specials] = found_.above.room[above] = index;
-    specials += special;
-    above += (bar.is_below(entries.counts[index]) ? 1 : 0) & ~special;
+    const std::uint64_t marked = (is_marked_[entries.keys[index] / 64] >> (entries.keys[index] % 64)) & 1U;
+    found_.filtered.room[marks] = found_.above.room[above] = index;
+    marks += marked;
+    above += (bar.is_below(entries.counts[index]) ? 1 : 0) & ~marked;
   }
-  found_.filtered.size = specials;
+  found_.filtered.size = marks;
   found_.above.size = above;
 }
 
@@ -88,52 +74,19 @@ std::span<const Entry> Sampler::passed(const Columns& entries) {
   return std::span(passed_).first(passed_count_);
 }
 
-Sampler::Special& Sampler::make_special(Key key) {
-  filter_.add(key);
-  is_special_[raw(key) / 64] |= std::uint64_t{1} << (raw(key) % 64);
-  return specials_[key];
-}
-
-void Sampler::tidy(Key key) {
-  const auto special = specials_.find(key);
-  if (special->second.marked || special->second.followed) {
-    return;
-  }
-  specials_.erase(special);
-  is_special_[raw(key) / 64] &= ~(std::uint64_t{1} << (raw(key) % 64));
-  if (++gone_ > specials_.size() / 8) {
-    gone_ = 0;
-    filter_ = {};
-    for (const auto& [other, state] : specials_) {
-      filter_.add(other);
-    }
-  }
-}
-
 void Sampler::set_marked(Key key, bool marked) {
-  if (raw(key) / 64 < is_special_.size()) {
-    make_special(key).marked = marked;
-    tidy(key);
-  }
-}
-
-void Sampler::follow(Key key, Counts total) {
-  Special& special = make_special(key);
-  special.total = total;
-  if (!std::exchange(special.followed, true)) {
-    followed_.push_back(key);
-  }
-}
-
-const Counts* Sampler::followed(Key key) const {
-  const auto special = specials_.find(key);
-  return special != specials_.end() && special->second.followed ? &special->second.total : nullptr;
-}
-
-void Sampler::follow_none() {
-  for (const Key key : std::exchange(followed_, {})) {
-    make_special(key).followed = false;
-    tidy(key);
+  const std::uint64_t bit = std::uint64_t{1} << (raw(key) % 64);
+  if (marked && raw(key) / 64 < is_marked_.size()) {
+    marked_.insert(key);
+    is_marked_[raw(key) / 64] |= bit;
+    filter_.add(key);
+  } else if (marked_.erase(key) != 0) {
+    is_marked_[raw(key) / 64] &= ~bit;
+    if (++gone_ > marked_.size() / 8) {
+      gone_ = 0;
+      filter_ = {};
+      std::ranges::for_each(marked_, [this](Key other) { filter_.add(other); });
+    }
   }
 }
 

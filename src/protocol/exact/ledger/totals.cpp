@@ -10,17 +10,10 @@
 namespace tallycast {
 namespace {
 
-constexpr std::size_t kMostBatch = std::size_t{1} << 20U;
-/// About a tenth of a millisecond.
-constexpr std::size_t kEntriesPerWork = 32'768;
-constexpr std::size_t kLookAhead = 384;
+constexpr std::size_t kLookAhead = 48;
 static_assert(kLookAhead <= EntryQueue::kSlack);
-constexpr std::size_t kMostFollowed = 512;
-/// A push must not overwrite what has yet to be added.
-constexpr std::size_t kPushRoom = 2 * Columns::kRoom;
-
-std::size_t batch_for(std::uint32_t keys) { return std::clamp<std::size_t>(keys / 2, 1, kMostBatch); }
-EntryQueue queue_for(std::size_t batch) { return EntryQueue(batch + (batch / 4) + (2 * kPushRoom)); }
+/// Of the queue itself, in items.
+constexpr std::size_t kReadAhead = 256;
 
 void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
   const std::size_t size = std::exchange(entries.size, 0);
@@ -40,9 +33,8 @@ void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
 Totals::Totals(std::uint32_t keys, std::uint64_t random)
     : residuals_(std::max(keys, 1U), Touch::kNow),
       bases_(residuals_.size(), Touch::kNow),
-      batch_(batch_for(keys)),
-      queue_(queue_for(batch_)),
-      batch_due_(random % batch_),
+      random_(random),
+      queue_(this->keys(), random),
       shown_(keys),
       sampler_(keys) {}
 
@@ -57,13 +49,8 @@ void Totals::grow(std::uint32_t keys) {
     frozen_residuals_->grow(room, Touch::kNow);
   }
   sampler_.grow(room);
-  if (batch_for(room) >= 2 * batch_) {
-    add_queued(queue_.capacity());
-    batch_ = batch_for(room);
-    queue_ = queue_for(batch_);
-    added_ = decoded_.size = 0;
-    batch_due_ %= batch_;
-  }
+  add_all_queued();
+  queue_ = EntryQueue(room, random_);
 }
 
 void Totals::show(std::uint32_t keys) {
@@ -83,13 +70,7 @@ std::span<const Entry> Totals::passed() {
 }
 
 std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys, const std::function<bool(Key)>& wanted) {
-  if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
-    add_queued(queue_.capacity());
-  }
-  const auto decode = [&] {
-    queue_.make_room(decoded_);
-    return decode_block(block, {keys.begin, std::min(keys.end, this->keys())}, decoded_);
-  };
+  const auto decode = [&] { return decode_block(block, {keys.begin, std::min(keys.end, this->keys())}, decoded_); };
   bool valid = decode();
   if (!valid) [[unlikely]] {
     grow(keys_needed(block, keys));
@@ -105,7 +86,7 @@ std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys, const std
   if (decoded_.any_large) {
     add_large();
   }
-  queue_.push(decoded_);
+  queue_.push(decoded_, [this](std::size_t part) { add_queued(part); });
   pristine_ = false;
   return valid ? std::optional(static_cast<std::uint32_t>(decoded_.size)) : std::nullopt;
 }
@@ -126,38 +107,34 @@ void Totals::add_large() {
   }
 }
 
-bool Totals::work() {
-  if (queue_.end() > batch_due_) {
-    add_queued(kEntriesPerWork);
+void Totals::add_queued(std::size_t part) const {
+  const std::span<const EntryQueue::Item> queued = queue_.take(part);
+  if (queued.empty()) {
+    return;
   }
-  return queue_.end() > batch_due_;
-}
-
-void Totals::add_queued(std::size_t most) const {
+  const EntryQueue::Item* const items = queued.data();
   std::uint32_t* const residuals = residuals_.all().data();
   std::pair<std::uint32_t, std::uint32_t> spill;
-  for (const std::uint64_t end = std::min(queue_.end(), added_ + most); added_ < end;) {
-    const auto [keys, counts, size] = queue_.slice(added_, std::min<std::uint64_t>(end - added_, EntryQueue::kPart));
-    queue_.prefetch(added_ + EntryQueue::kReadAhead, true);
 #pragma GCC unroll 4
-    for (std::size_t index = 0; index < size; ++index) {
-      // Past the slice lie stale keys, which are harmless to prefetch.
-      __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);
-      std::uint32_t& residual = residuals[keys[index]];
-      residual += counts[index] & ~small::kTooLarge;
-      if ((residual & small::kCarries) != 0) [[unlikely]] {
-        // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
-        __builtin_prefetch(&bases_[keys[index]], 1);
-        add_to_base(spill.first, small::unpack(spill.second));
-        spill = {keys[index], std::exchange(residual, 0)};
-      }
+  for (std::size_t index = 0; index < queued.size(); ++index) {
+    __builtin_prefetch(items + std::min(index + kReadAhead, queued.size()));
+    __builtin_prefetch(residuals + items[index + kLookAhead].key, 1);
+    const auto [key, counts] = items[index];
+    std::uint32_t& residual = residuals[key];
+    residual += counts & ~small::kTooLarge;
+    if ((residual & small::kCarries) != 0) [[unlikely]] {
+      // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
+      __builtin_prefetch(&bases_[key], 1);
+      add_to_base(spill.first, small::unpack(spill.second));
+      spill = {key, std::exchange(residual, 0)};
     }
-    added_ += size;
   }
   add_to_base(spill.first, small::unpack(spill.second));
-  // Batches keep their phase, or a read made at every replica would bring all their batches into step.
-  while (added_ == queue_.end() && batch_due_ < added_) {
-    batch_due_ += batch_;
+}
+
+void Totals::add_all_queued() const {
+  for (std::size_t part = 0; part < queue_.parts(); ++part) {
+    add_queued(part);
   }
 }
 
@@ -169,32 +146,22 @@ void Totals::add_to_base(std::uint32_t key, Counts counts) const {
 }
 
 Counts Totals::get(Key key) const {
-  if (added_ != queue_.end()) {
-    add_queued(queue_.capacity());
+  if (raw(key) >= keys()) {
+    return {};
   }
-  return raw(key) < keys() ? small::unpack(residuals_[raw(key)]) += bases_[raw(key)] : Counts{};
+  add_queued(queue_.part_of(raw(key)));
+  return small::unpack(residuals_[raw(key)]) += bases_[raw(key)];
 }
 
-void Totals::read(std::span<const Key> keys, std::span<Counts> totals) {
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (const Counts* const total = sampler_.followed(keys[index])) {
-      totals[index] = *total;
-      continue;
-    }
-    totals[index] = get(keys[index]);
-    if (keys.size() <= kMostFollowed / 2 && raw(keys[index]) < this->keys()) {
-      if (sampler_.following() == kMostFollowed) {
-        sampler_.follow_none();
-      }
-      sampler_.follow(keys[index], totals[index]);
-    }
-  }
+void Totals::read(std::span<const Key> keys, std::span<Counts> totals) const {
+  std::ranges::transform(keys, totals.begin(), [this](Key key) { return get(key); });
 }
 
 void Totals::clear() {
   frozen_.reset();
-  sampler_.follow_none();
-  added_ = queue_.end();
+  for (std::size_t part = 0; part < queue_.parts(); ++part) {
+    queue_.take(part);
+  }
   if (!pristine_) {
     std::ranges::fill(bases_.all(), Counts{});
     std::ranges::fill(residuals_.all(), 0);
@@ -202,7 +169,7 @@ void Totals::clear() {
 }
 
 void Totals::freeze() {
-  add_queued(queue_.capacity());
+  add_all_queued();
   if (!frozen_residuals_) {
     frozen_residuals_.emplace(keys(), Touch::kNow);
   }

@@ -15,7 +15,7 @@
 namespace tallycast {
 
 /// Adding entries as they arrive would miss the cache on nearly every one. So they queue, and are added in batches
-/// large enough to use each cache line several times. A total is a 16-byte base plus a 4-byte residual, and a batch
+/// that use each cache line several times. A total is a 16-byte base plus a 4-byte residual, and a batch
 /// touches little but the residuals. None of this shows: every read is exact.
 class Totals final : public Watch {
  public:
@@ -36,14 +36,10 @@ class Totals final : public Watch {
   [[nodiscard]] std::span<const Entry> passed();
   /// All entries of the last merge, added up.
   [[nodiscard]] Counts sum() const { return decoded_.sum; }
-  /// Does a short part of a batch, if one is due. Returns true if there is more. Without it, merge() does whole
-  /// batches.
-  bool work();
 
-  /// Empties the queue first, which can take a few milliseconds.
+  /// These two first empty the keys' parts of the queue, each in up to a tenth of a millisecond.
   [[nodiscard]] Counts get(Key key) const;
-  /// Like get(), but the same few keys can be read again and again without emptying the queue.
-  void read(std::span<const Key> keys, std::span<Counts> totals);
+  void read(std::span<const Key> keys, std::span<Counts> totals) const;
   /// Those that it has room for. Any other's total is zero.
   [[nodiscard]] std::uint32_t keys() const { return static_cast<std::uint32_t>(bases_.size()); }
 
@@ -78,22 +74,20 @@ class Totals final : public Watch {
   void add_large();
   // These change where counts are kept, and no total.
   void add_to_base(std::uint32_t key, Counts counts) const;
-  void add_queued(std::size_t most) const;
+  void add_queued(std::size_t part) const;
+  void add_all_queued() const;
 
   Pages<std::uint32_t> residuals_;
   Pages<Counts> bases_;
-  std::size_t batch_;
-  EntryQueue queue_;
-  /// Positions in the queue: how far it has been added, and where the next batch becomes due.
-  mutable std::uint64_t added_ = 0;
-  mutable std::uint64_t batch_due_;
+  std::uint64_t random_;
+  mutable EntryQueue queue_;
   mutable std::optional<Frozen> frozen_;
   /// Kept from one freeze to the next, because touching fresh memory would stall the node.
   std::optional<Pages<std::uint32_t>> frozen_residuals_;
   bool pristine_ = true;
   std::uint32_t shown_;
   std::vector<Entry> shown_entries_;
-  Columns decoded_;
+  OwnColumns decoded_;
   Sampler sampler_;
 };
 

@@ -124,10 +124,6 @@ void Follower::on_update(NodeId from, const Frame& frame, Time now) {
 }
 
 Time Follower::poll(Time now, std::optional<NodeId> holder) {
-  bool merging = false;
-  for (Totals& totals : ledger.totals) {
-    merging = totals.work() || merging;
-  }
   // Replicas are added and retired while the node runs.
   if (now >= peers_due_) {
     peers = Peers(*context_, left_out_);
@@ -151,8 +147,7 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
   const bool awaits_image = wants_image || snapshot_client_.busy();
   ledger.retained.keep_all(awaits_image && ledger.retained.pinned_bytes() < std::max(most_kept_for_image_, room),
                            ledger.streams);
-  return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(wants_image, now, holder),
-                   snapshots.poll(now)});
+  return std::min({repair, snapshot_client_.poll(wants_image, now, holder), snapshots.poll(now)});
 }
 
 void Follower::leave_out(std::optional<NodeId> node) {

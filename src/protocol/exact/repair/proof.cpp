@@ -23,6 +23,12 @@ Time first_due(const Stream& stream, const auto& early) {
   return stream.has_early && stream.early.begin()->first > stream.through + 1 ? stream.lacking_since : kNever;
 }
 
+/// Returns how far the stream is then known to be saved.
+std::uint64_t on_disk(std::size_t witness, Stream& stream, std::uint64_t number) {
+  stream.disks.state(witness, number);
+  return stream.disks.of_two();
+}
+
 void add_names(std::vector<std::uint16_t>& sorted, const auto& by_publisher) {
   for (const auto& [publisher, place] : by_publisher) {
     if (const auto at = std::ranges::lower_bound(sorted, publisher);
@@ -85,11 +91,6 @@ Time Proof::date_of(Stream& stream, const Update& update, Time now) {
   return is_same_life ? unsaved_at : kLongAgo;
 }
 
-void Proof::on_disk(std::size_t witness, Stream& stream, std::uint64_t number, Time now) {
-  stream.disks.state(witness, number);
-  ledger_->save(stream, stream.disks.of_two(), now);
-}
-
 bool Proof::on_receipt(std::size_t witness, const Progress& receipt, std::optional<Time> after, Time now,
                        std::vector<Stream*>* behind) {
   std::optional<Target> target = ledger_->streams.read(receipt, behind);
@@ -100,10 +101,14 @@ bool Proof::on_receipt(std::size_t witness, const Progress& receipt, std::option
     __builtin_prefetch(&stream->disks, 1);
     ledger_->retained.anticipate(*stream);
   }
+  advanced_.clear();
   for (const auto& [stream, number] : target->needs()) {
     ledger_->want(*stream, number, std::nullopt, now);
-    on_disk(witness, *stream, number, now);
+    if (const std::uint64_t saved = on_disk(witness, *stream, number); saved > stream->saved) {
+      advanced_.emplace_back(stream, saved);
+    }
   }
+  ledger_->save(advanced_, now);
   claim(witness, std::move(*target), after, now);
   return true;
 }
@@ -129,7 +134,8 @@ void Proof::claim(std::size_t witness, Target vector, std::optional<Time> after,
 
 void Proof::on_vector(std::size_t witness, const PeerVector& vector, Time now) {
   for (const VectorRow& row : vector.rows) {
-    on_disk(witness, ledger_->streams.open(row.applied), row.on_disk, now);
+    Stream& stream = ledger_->streams.open(row.applied);
+    ledger_->save(stream, on_disk(witness, stream, row.on_disk), now);
   }
 }
 

@@ -67,7 +67,6 @@ class Proof {
     Time unsaved_at = kLongAgo;
   };
 
-  void on_disk(std::size_t witness, Stream& stream, std::uint64_t number, Time now);
   void claim(std::size_t witness, Target vector, std::optional<Time> after, Time now);
   void note_waiting(const Place& place, const Stamp& stamp, Time now);
   /// When an update that has just been applied shows its publisher to have been alive. kLongAgo if it shows nothing.
@@ -77,6 +76,8 @@ class Proof {
   const SwitchLink* link_;
   Ledger* ledger_;
   Time started_ = kNever;
+  /// Kept for its memory.
+  std::vector<std::pair<Stream*, std::uint64_t>> advanced_;
   std::array<std::deque<Claim>, kWitnesses> claims_;
   Tally<Time> covered_{kLongAgo};
   Time proven_ = kLongAgo;

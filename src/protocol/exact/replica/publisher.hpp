@@ -60,6 +60,9 @@ class Publisher {
     return window_ && !registration_ && window_->has_sent_all() && context_->cluster.tuning.tick <= Tuning{}.tick;
   }
 
+  /// How long after it was due the last tick ended.
+  [[nodiscard]] Duration lateness() const { return span_begin_ - tick_due_; }
+
   /// An unsaved update of this life, or of an earlier one of this run. Empty if there is none.
   [[nodiscard]] Bytes find(const UpdateId& id) const;
 

@@ -10,6 +10,16 @@ namespace {
 
 /// Of its own updates in 10 ms, where the fast thread serves them. That takes it under half a millisecond.
 constexpr std::size_t kMostServedInRealTime = 256;
+/// Between two turns of a taker that dozes. A tick brings a turn too, so there is one more between two ticks.
+constexpr Duration kTakerNap = std::chrono::microseconds(5500);
+/// A tick that is published later than this shows that the host is full.
+constexpr Duration kLateAtFullHost = std::chrono::milliseconds(2);
+
+/// A nap ends before it would make answers stale. Where they are far from fresh, no turn would help.
+Duration nap_for(std::optional<Duration> age, Duration bound) {
+  constexpr Duration kLeastNap = std::chrono::microseconds(500);
+  return age && *age < bound + kTakerNap ? std::clamp(bound - *age - kLeastNap, kLeastNap, kTakerNap) : kTakerNap;
+}
 
 bool takes_sums(const Context& context) {
   return context.cluster.replicas.at(index_of(context.self)).takes == Takes::kSums;
@@ -128,6 +138,18 @@ bool ReplicaMachine::ignores(Bytes datagram) const {
          frame->topic() != digest_topic_of(index_of(context_->self));
 }
 
+/// Trouble ends sooner if each answer wakes the replica, and a leaf's silence must be timed from its last frame. But on
+/// a full host that would keep all of them behind.
+bool ReplicaMachine::dozes() const {
+  if (!subscriber_) {
+    return board_ != nullptr && (board_->keeper.get().dozes || board_->lag != PageLag::kNone) &&
+           publisher_.can_doze() && !link_.suspects();
+  }
+  const bool is_alert = link_.uses_leaf() || link_.suspects() || !subscriber_->follower().ledger.lagging.empty();
+  return load_.is_heavy() && subscriber_->caught_up() && publisher_.can_doze() &&
+         (!is_alert || publisher_.lateness() > kLateAtFullHost);
+}
+
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
   if (subscriber_) {
     subscriber_->follower().ledger.anticipate(train, segment);
@@ -135,6 +157,10 @@ void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
 }
 
 void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+}
+
+void ReplicaMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (publisher_.superseded()) {
     return;
   }
@@ -157,7 +183,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       progress_heard_.state(witness, now);
       context_->with<Progress>(*frame, [&](const Progress& receipt) {
         if (admit(witness, receipt.lives) && subscriber_) {
-          subscriber_->on_progress(witness, receipt, now);
+          subscriber_->on_progress(witness, receipt);
         }
       });
       break;
@@ -301,7 +327,18 @@ Time ReplicaMachine::poll(Time now) {
   const Time link = link_.poll(now);
   const Time publisher = std::min(link, publisher_.poll(now));
   tell_keeper(has_saving_stopped, now);
-  return std::min({next, watch, dozes() ? kNever : publisher});
+  load_.note(context_->metrics.updates_applied, now);
+  if (!dozes()) {
+    return std::min({next, watch, publisher});
+  }
+  if (!subscriber_) {
+    return kNever;
+  }
+  const bool is_host_full = publisher_.lateness() > kLateAtFullHost;
+  const Duration bound = context_->cluster.tuning.freshness_bound;
+  // A taker loses updates for as long as it has not noticed that its switch is gone.
+  return std::min(
+      {next, watch, link, now + (is_host_full ? kTakerNap : nap_for(subscriber_->freshness(now).age, bound))});
 }
 
 bool ReplicaMachine::subscribed(Topic topic) const {

@@ -10,6 +10,7 @@
 #include "protocol/exact/replica/own_totals.hpp"
 #include "protocol/exact/replica/publisher.hpp"
 #include "protocol/exact/replica/subscriber.hpp"
+#include "protocol/machine/load.hpp"
 #include "protocol/wire/identity.hpp"
 
 namespace tallycast {
@@ -24,11 +25,9 @@ class ReplicaMachine final : public Machine, public OwnTotals {
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
   /// Waking costs a replica that takes no updates more than all its work, so it looks at its digests and
-  /// timers once a tick, unless the KeeperMachine is waiting for pages.
-  [[nodiscard]] bool dozes() const override {
-    return board_ != nullptr && (board_->keeper.get().dozes || board_->lag != PageLag::kNone) &&
-           publisher_.can_doze() && !link_.suspects();
-  }
+  /// timers once a tick, unless the KeeperMachine is waiting for pages. One that takes many updates looks twice a
+  /// tick, and no frame at all need wake it.
+  [[nodiscard]] bool dozes() const override;
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   [[nodiscard]] Publisher& publisher() { return publisher_; }
@@ -45,7 +44,11 @@ class ReplicaMachine final : public Machine, public OwnTotals {
   [[nodiscard]] std::vector<UpdateId> positions() const override;
 
  private:
+  /// Updates a second, which 32 publishers make.
+  static constexpr std::uint64_t kHeavyAtTaker = 3200;
+
   [[nodiscard]] bool ignores(Bytes datagram) const;
+  void receive_frame(NodeId from, Bytes datagram, Time now);
   RepairServer& repair_server();
   void follow_keeper();
   void tell_keeper(bool has_saving_stopped, Time now);
@@ -76,6 +79,7 @@ class ReplicaMachine final : public Machine, public OwnTotals {
   Time questioned_at_ = kLongAgo;
   /// When a digest last came from a witness that hears no other.
   Time witness_alone_at_ = kLongAgo;
+  Load load_{kHeavyAtTaker};
   std::optional<Subscriber> subscriber_;
   /// Only without a subscriber, which has one.
   std::optional<RepairServer> publishers_server_;

@@ -53,7 +53,12 @@ void Subscriber::on_summed(Stream& stream, const Update& update, std::uint32_t e
                         now);
 }
 
-void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time now) {
+void Subscriber::on_progress(std::size_t witness, const Progress& receipt) {
+  low_bits_[witness].assign(receipt.low_bits.begin(), receipt.low_bits.end());
+  unread_[witness].emplace(receipt).low_bits = low_bits_[witness];
+}
+
+void Subscriber::read_receipt(std::size_t witness, const Progress& receipt, Time now) {
   const bool check_orphans = now - orphans_checked_[witness] > timers::kOrphanCheck;
   std::vector<Stream*> ahead;
   const std::optional<Time> after = link_->earliest(receipt.epoch, receipt.tau_us);
@@ -71,6 +76,7 @@ void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time 
 
 void Subscriber::forget(std::size_t witness) {
   proof_.forget(witness);
+  unread_[witness].reset();
   goals_[witness].reset();
 }
 
@@ -101,6 +107,11 @@ WitnessState Subscriber::describe_self(NodeId /*to*/, const VectorRequest& /*req
 bool Subscriber::serves_snapshot(NodeId /*to*/) const { return caught_up_ && !follower_.repairer.needs_snapshot(); }
 
 Time Subscriber::poll(Time now) {
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (const std::optional<Progress> receipt = std::exchange(unread_[witness], std::nullopt)) {
+      read_receipt(witness, *receipt, now);
+    }
+  }
   proof_.advance(now);
   // Nobody can fill such a hole, and repair would go on asking.
   for (Stream* const stream : follower_.ledger.lagging) {

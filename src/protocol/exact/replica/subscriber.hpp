@@ -18,8 +18,8 @@ class Subscriber final : private Follower::Host {
 
   Subscriber(Context& context, const SwitchLink& link, Observer& observer, std::vector<bool> topics, Admit admit);
 
-  /// It must come from a witness life that counts.
-  void on_progress(std::size_t witness, const Progress& receipt, Time now);
+  /// It must come from a witness life that counts. The next poll reads each witness's last.
+  void on_progress(std::size_t witness, const Progress& receipt);
   void forget(std::size_t witness);
   Time poll(Time now);
 
@@ -36,6 +36,7 @@ class Subscriber final : private Follower::Host {
   WitnessState describe_self(NodeId to, const VectorRequest& request) override;
   [[nodiscard]] bool serves_snapshot(NodeId to) const override;
 
+  void read_receipt(std::size_t witness, const Progress& receipt, Time now);
   Time compare_vectors(Time now);
 
   Context* context_;
@@ -49,6 +50,9 @@ class Subscriber final : private Follower::Host {
   /// For catching up: the vector of each witness's disk, fetched in this run.
   std::array<std::optional<Goal>, kWitnesses> goals_;
 
+  /// The receipts that the next poll reads, and their bytes.
+  std::array<std::optional<Progress>, kWitnesses> unread_;
+  std::array<Buffer, kWitnesses> low_bits_;
   /// When each witness's receipt could last be read.
   Tally<Time> readable_{kLongAgo};
   Time unreadable_at_ = kLongAgo;

@@ -28,9 +28,9 @@ constexpr std::size_t kLeast = 1;
 
 }  // namespace
 
-std::size_t PathSizes::on_hello(NodeId port, std::uint16_t route_bytes, Time now) {
+std::size_t PathSizes::on_hello(NodeId port, std::uint16_t route_bytes, Time now, bool takes_updates) {
   const Tuning& tuning = context_->cluster.tuning;
-  const bool takes_trunks = role_of(port) != Role::kReplica;
+  const bool takes_trunks = role_of(port) != Role::kReplica || takes_updates;
   const std::size_t allowed =
       takes_trunks && tuning.datagram_bytes == kMaxDatagram ? tuning.trunk_bytes : tuning.datagram_bytes;
   const auto largest = std::min<std::size_t>({allowed, context_->route_bytes(), route_bytes});

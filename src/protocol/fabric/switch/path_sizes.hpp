@@ -19,8 +19,8 @@ class PathSizes {
   PathSizes(Context& context, Kind kind) : context_(&context), kind_(kind) {}
 
   /// For each Hello, with what that says of the port's routes. Sends the probes that are due. Returns the size up to
-  /// which frames may share a datagram.
-  std::size_t on_hello(NodeId port, std::uint16_t route_bytes, Time now);
+  /// which frames may share a datagram. At a replica they do so only if it `takes_updates`.
+  std::size_t on_hello(NodeId port, std::uint16_t route_bytes, Time now, bool takes_updates = false);
   /// For an admitted frame of its kind.
   void on_frame(const Frame& frame, Time now);
   /// Names the ports whose path does not even carry `datagram_bytes`.

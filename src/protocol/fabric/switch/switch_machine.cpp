@@ -103,7 +103,8 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (frame && frame->kind() == Kind::kHello) {
     context_->with<Hello>(*frame, [&](const Hello& hello) {
-      multicast_.subscribe(from, hello, paths_.on_hello(from, hello.route_bytes, now), now);
+      const std::size_t trunk_bytes = paths_.on_hello(from, hello.route_bytes, now, hello.subscription.takes_data());
+      multicast_.subscribe(from, hello, trunk_bytes, now);
       if (relay_) {
         relay_->answer(from, hello, now);
       } else {
