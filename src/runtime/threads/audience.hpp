@@ -34,10 +34,12 @@ class Audience : public Observer {
     bool has_left_events_ = false;
   };
 
-  /// `wake` has the first thread call take_events.
-  Audience(std::size_t shards, std::function<void()> wake) : waiters_(shards), wake_(std::move(wake)) {}
+  /// `wake` has the first thread call take_events. Unless it `is_relayed`, no Relay may be used.
+  Audience(std::size_t shards, bool is_relayed, std::function<void()> wake)
+      : is_relayed_(is_relayed), waiters_(shards), wake_(std::move(wake)) {}
 
   void add(Observer& observer);
+  [[nodiscard]] bool are_prompt() const { return are_prompt_; }
   /// Call the first before a call is given to the machine, and the last when its shares, if any, have been added.
   void expect_call() { is_awaited_ = true; }
   [[nodiscard]] Waiters& waiters(std::uint8_t shard) { return waiters_[shard]; }
@@ -72,7 +74,9 @@ class Audience : public Observer {
 
  protected:
   void tell(auto method, const auto&... arguments) {
-    if (!observers_.empty()) {
+    if (!is_relayed_) {
+      call(method, arguments...);
+    } else if (!observers_.empty()) {
       alone([&] { call(method, arguments...); });
     }
   }
@@ -90,6 +94,7 @@ class Audience : public Observer {
 
   std::atomic_flag is_calling_;
   std::atomic<bool> is_awaited_{false};
+  bool is_relayed_;
   bool are_prompt_ = true;
   std::vector<Observer*> observers_;
   /// What the Relay has left for the observers, which whoever has `is_calling_` may run, and for the waiters.

@@ -22,7 +22,7 @@ mutant(one_disk_proves WithAWitnessUnheardEitherOtherDiskMayHaveWhatIsSaved P4 e
 mutant(fresh_while_disks_stall AnswersAreStaleWhileStampedUpdatesWaitForTheDisks P4 exact/serving/server.cpp
        "std::clamp(stamped + sums::kSavingAllowed, just_stale, proof.proven())" "proof.proven()")
 mutant(fresh_while_updates_wait ATakerOfUpdatesIsStaleWhileAStampedUpdateWaitsForTheDisks P4 exact/repair/proof.cpp
-       "waiting_.empty() ? kNever : waiting_.front().stamped" "kNever")
+       "waiting_.empty() ? kNever : oldest_.front().stamped" "kNever")
 
 # Missing publishers.
 mutant(holders_not_missing ThoseWhoHoldCountsBackAreMissingLikeTheSilent P4 exact/replica/subscriber.cpp

@@ -12,10 +12,12 @@ namespace tallycast {
 namespace {
 
 constexpr unsigned kAttemptsBeforeBackoff = 8;
-/// Merging so many updates takes as long as fetching one from memory.
-constexpr std::size_t kBodiesAhead = 3;
+/// So few updates are not worth fetching the queue's room for.
+constexpr std::int64_t kFewOwed = 3;
 
 Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
+
+std::uint64_t summable(const Stream& stream) { return std::min(stream.through, std::max(stream.saved, stream.released)); }
 
 /// Whether an update belongs to a call of several that is next in turn.
 bool is_in_turn(const Stream& stream, std::uint64_t number, Bytes frame) {
@@ -193,8 +195,6 @@ void Ledger::merge(Stream& stream, Bytes body, Time now) {
     ++context_->metrics.updates_applied;
     return;
   }
-  // The ring is written past the cache.
-  prefetch_all(body);
   const Update update = Update::open(body).value();
   const Topic topic = update.frame.topic();
   if (!subscribed(topic)) {
@@ -230,7 +230,7 @@ std::uint64_t Ledger::end_of_call(Stream& stream, std::uint64_t end) {
 
 // NOLINTNEXTLINE(misc-no-recursion): each step goes to an earlier life of one publisher.
 void Ledger::sum(Stream& stream, Time now) {
-  std::uint64_t end = std::min(stream.through, std::max(stream.saved, stream.released));
+  std::uint64_t end = summable(stream);
   if (end <= stream.summed) {
     return;
   }
@@ -251,6 +251,10 @@ void Ledger::sum(Stream& stream, Time now) {
     // P1: an update is added once.
     TALLYCAST_ASSERT(number > stream.summed);
     streams.sum(stream, number);
+    if (outlet == nullptr) {
+      // The ring is written past the cache.
+      prefetch_all(body);
+    }
     merge(stream, body, now);
   }
   bodies_ = std::move(bodies);
@@ -275,8 +279,8 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
     sum(*earlier, now);
   }
   listener_->on_applied(stream, update, now);
-  if (header.rest() == 0) {
-    sum(stream, now);
+  if (header.rest() == 0 && stream.summed < summable(stream)) {
+    sums_in_turns && header.id.number > stream.saved ? make_due(stream) : sum(stream, now);
   }
 }
 
@@ -437,17 +441,54 @@ void Ledger::save(Stream& stream, std::uint64_t number, Time now) {
   }
 }
 
-void Ledger::save(std::span<const std::pair<Stream*, std::uint64_t>> streams_saved, Time now) {
-  if (streams_saved.size() > kBodiesAhead) {
+bool Ledger::sum_in_order(std::size_t& bytes_left, Time now) {
+  std::int64_t owed = 0;
+  for (Stream* const stream : due_) {
+    if (stream->summed < stream->skipped) [[unlikely]] {
+      sum(*stream, now);
+    }
+    owed += static_cast<std::int64_t>(std::max(summable(*stream), stream->summed) - stream->summed);
+  }
+  if (owed > kFewOwed) {
     std::ranges::for_each(totals, &Totals::anticipate);
   }
-  for (std::size_t index = 0; index < streams_saved.size(); ++index) {
-    // An outlet's thread reads the bodies.
-    if (index + kBodiesAhead < streams_saved.size() && outlet == nullptr) {
-      retained.anticipate_unsummed(*streams_saved[index + kBodiesAhead].first);
+  while (owed > 0) {
+    const std::optional<Retained::Kept> kept = bytes_left > 0 ? retained.next_in_order() : std::nullopt;
+    if (!kept) {
+      return bytes_left > 0;
     }
-    save(*streams_saved[index].first, streams_saved[index].second, now);
+    Stream& stream = *kept->stream;
+    const std::uint64_t before = stream.summed;
+    if (kept->number > summable(stream)) {
+      stream.skipped = kept->number;
+    } else if (kept->number == before + 1 && before > streams.start() && stream.gathered <= before) [[likely]] {
+      streams.sum(stream, kept->number);
+      merge(stream, kept->frame, now);
+    } else if (kept->number > before) {
+      sum(stream, now);
+    }
+    owed -= static_cast<std::int64_t>(stream.summed - before);
+    bytes_left -= std::min(bytes_left, kept->frame.size() * (stream.summed - before));
   }
+  return true;
+}
+
+bool Ledger::sum_due(Time now, std::size_t most_bytes) {
+  if (due_.empty() || !sum_in_order(most_bytes, now)) {
+    return !due_.empty();
+  }
+  // Draining can add to the list.
+  while (!due_.empty()) {
+    Stream& stream = *due_.back();
+    due_.pop_back();
+    stream.is_due = false;
+    if (stream.summed < summable(stream) || stream.has_pinned || stream.has_early) [[unlikely]] {
+      sum(stream, now);
+      retained.release(stream, stream.released);
+      drain(stream, now);
+    }
+  }
+  return false;
 }
 
 void Ledger::make_room(std::size_t bytes) {

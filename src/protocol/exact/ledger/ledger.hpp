@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "protocol/exact/ledger/outlet.hpp"
@@ -48,8 +49,16 @@ class Ledger {
   void want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now);
   /// Two disks hold the stream up to `number`. Any node but a witness may then drop those bodies.
   void save(Stream& stream, std::uint64_t number, Time now);
-  /// The same for many streams, whose cache misses then overlap.
-  void save(std::span<const std::pair<Stream*, std::uint64_t>> streams_saved, Time now);
+  /// The same, but it leaves the summing to sum_due().
+  void save_soon(Stream& stream, std::uint64_t number) {
+    if (number > stream.saved) {
+      note_saved(stream, number);
+      make_due(stream);
+    }
+  }
+  /// Adds to the totals what has been left for it. It takes the updates in the order in which they came, which is that
+  /// of their memory, and stops after `most_bytes` of them. Returns whether more is left.
+  bool sum_due(Time now, std::size_t most_bytes = SIZE_MAX);
   /// Lets this much wait for its turn, if that is more than usual. The room shrinks again only when most is free.
   void make_room(std::size_t bytes);
   /// Forgets the early updates up to `number`.
@@ -105,6 +114,8 @@ class Ledger {
   std::vector<Stream*> lagging;
   /// When the room for early updates is full, the oldest go. They are the ones that a snapshot will bring.
   bool keeps_newest = false;
+  /// The earlier updates that a new one calls saved are left to sum_due() as well.
+  bool sums_in_turns = false;
 
  private:
   struct Word {
@@ -114,6 +125,13 @@ class Ledger {
 
   void set_holding(const Stream& stream, bool holding, Time now);
   void note_saved(Stream& stream, std::uint64_t number);
+  void make_due(Stream& stream) {
+    if (!std::exchange(stream.is_due, true)) {
+      due_.push_back(&stream);
+    }
+  }
+  /// Returns false if it had to stop.
+  bool sum_in_order(std::size_t& bytes_left, Time now);
   /// Adds to the totals what is both applied and saved.
   void sum(Stream& stream, Time now);
   /// Where the totals may stop, once the stream is known to be saved up to `end`.
@@ -133,6 +151,7 @@ class Ledger {
   Context* context_;
   Listener* listener_;
   std::vector<bool> topics_;
+  std::vector<Stream*> due_;
   /// Kept for its memory.
   Retained::Found bodies_;
   /// Of early updates.

@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "protocol/base/invariant.hpp"
-#include "protocol/base/prefetch.hpp"
 #include "protocol/exact/ledger/uncached_copy.hpp"
 
 namespace tallycast {
@@ -145,14 +144,6 @@ void Retained::unpin(Stream& stream) {
     stream.pinned.erase(stream.pinned.begin());
   }
   stream.has_pinned = !stream.pinned.empty();
-}
-
-void Retained::anticipate_unsummed(const Stream& stream) const {
-  const Slot& last = slot(stream.last_kept);
-  if (const std::uint64_t index = last.number > stream.summed + 1 ? last.previous : stream.last_kept;
-      index >= oldest_) {
-    prefetch_all(bytes_of(slot(index)));
-  }
 }
 
 Retained::Found Retained::find(const Stream& stream, std::uint64_t first, std::uint64_t last, Found found) const {

@@ -5,11 +5,13 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "protocol/base/metrics.hpp"
 #include "protocol/base/pages.hpp"
+#include "protocol/base/prefetch.hpp"
 #include "protocol/exact/ledger/sequel.hpp"
 #include "protocol/exact/ledger/streams.hpp"
 #include "protocol/machine/frames.hpp"
@@ -22,6 +24,11 @@ class Retained {
  public:
   /// A number and its frame, valid until the next change.
   using Found = std::vector<std::pair<std::uint64_t, Bytes>>;
+  struct Kept {
+    Stream* stream;
+    std::uint64_t number;
+    Bytes frame;
+  };
 
   Retained(std::size_t bytes, Metrics& metrics);
 
@@ -50,12 +57,23 @@ class Retained {
   /// What is here of a range of stamps, among the most recent frames, oldest first.
   [[nodiscard]] std::vector<Bytes> find(Topic topic, const RangeRequest& range) const;
 
+  /// Grows by the bytes of each frame that is kept, or a little more.
+  [[nodiscard]] std::uint64_t position() const { return position_; }
   /// The frame that was kept last.
   [[nodiscard]] Bytes newest() const { return bytes_of(slot(next_ - 1)); }
-  /// Starts fetching into the cache where find() will begin.
-  void anticipate(const Stream& stream) const { __builtin_prefetch(&slot(stream.last_kept)); }
-  /// The same for the frame that is next to be summed, if it is one of the stream's last two.
-  void anticipate_unsummed(const Stream& stream) const;
+  /// Goes through the frames in the order in which they came, and gives each only once. Empty after the newest.
+  std::optional<Kept> next_in_order() {
+    in_order_ = std::max(in_order_, oldest_);
+    if (in_order_ == next_) {
+      return std::nullopt;
+    }
+    __builtin_prefetch(&slot(in_order_ + (4 * kFramesAhead)));
+    if (in_order_ + kFramesAhead < next_) {
+      prefetch_all(bytes_of(slot(in_order_ + kFramesAhead)));
+    }
+    const Slot& kept = slot(in_order_++);
+    return Kept{kept.stream, kept.number, bytes_of(kept)};
+  }
   /// Adds a frame that is here to a list for another thread. Only one that is about to go is copied.
   void lend(Bytes frame, Frames& to) const;
 
@@ -67,6 +85,8 @@ class Retained {
   using Part = Pages<std::uint8_t>;
   static constexpr std::size_t kOverhang = 65'536;
   static constexpr std::size_t kPartBytes = (std::size_t{4} << 20U) - kOverhang;
+  /// Merging so many updates takes as long as fetching one from memory.
+  static constexpr std::uint64_t kFramesAhead = 3;
 
   struct Slot {
     Stream* stream;
@@ -103,6 +123,7 @@ class Retained {
   /// Slots count from 1, so that 0 means none.
   std::uint64_t oldest_ = 1;
   std::uint64_t next_ = 1;
+  std::uint64_t in_order_ = 1;
   std::uint64_t position_ = 0;
   std::size_t pinned_bytes_ = 0;
   bool keeps_all_ = false;

@@ -11,6 +11,9 @@
 namespace tallycast {
 namespace {
 
+constexpr std::size_t kManyPublishers = 128;
+constexpr std::size_t kBytesForManyStreams = std::size_t{2} << 20U;
+
 /// What an odd number must be multiplied by to give 1, modulo 2^64. Each step doubles the bits that are right.
 constexpr std::uint64_t inverse(std::uint64_t odd) {
   std::uint64_t result = odd;
@@ -43,7 +46,10 @@ TALLYCAST_CLONES std::uint64_t measure_lead(const Progress& receipt, std::span<c
 
 }  // namespace
 
-Streams::Streams(std::uint64_t start, std::size_t publishers) : start_(start), lives_(kMaxReplicas) {
+Streams::Streams(std::uint64_t start, std::size_t publishers) :
+      start_(start),
+      page_(publishers < kManyPublishers ? sizeof(Stream) : kBytesForManyStreams, Touch::kNow),
+      lives_(kMaxReplicas) {
   grow(publishers);
 }
 
@@ -154,7 +160,7 @@ Stream* Streams::orphaned(std::uint64_t excess) const {
   return nullptr;
 }
 
-std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*>* behind, bool all) const {
+std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*>* behind, bool all, Target target) const {
   if (receipt.width != 1 && receipt.width != 2) {
     return std::nullopt;
   }
@@ -174,15 +180,12 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
   const auto is_needed = [&](std::size_t publisher) {
     return all || leads[publisher] + current_unsummed_[publisher] > 0;
   };
-  std::size_t needs = 0;
   for (std::size_t publisher = 0; publisher < publishers; ++publisher) {
     if (is_needed(publisher)) {
       prefetch(publisher);
-      ++needs;
     }
   }
-  Target target;
-  target.reserve(needs);
+  target.clear();
   for (Stream* const stream : past_) {
     const std::uint64_t number = stream->through - (stream == earlier ? excess * inverse(stream->weight) : 0);
     if (is_overtaken(*stream) && (all || number > stream->summed)) {

@@ -5,12 +5,14 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory_resource>
 #include <optional>
 #include <ranges>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include "protocol/base/pages.hpp"
 #include "protocol/exact/ledger/publisher_clock.hpp"
 #include "protocol/machine/witnesses.hpp"
 #include "protocol/wire/messages.hpp"
@@ -50,9 +52,15 @@ struct alignas(64) Stream {
   std::uint64_t gathered = 0;
   /// Its factor in the vector's digest.
   std::uint64_t weight = 0;
+  /// Ledger::sum_due() has gone past its bodies up to here, before they were saved.
+  std::uint64_t skipped = 0;
+  /// How far each witness has said that it has it on disk.
+  Tally<std::uint64_t> disks;
   PublisherClock clock;
   /// Some body up to here has been dropped, and none after.
   std::uint64_t dropped = 0;
+  /// It is in the list of streams that Ledger::sum_due() has yet to sum.
+  bool is_due = false;
 
   /// It has been known to exist up to there since then. Both move on once that has been applied.
   std::uint64_t lacking = 0;
@@ -83,8 +91,6 @@ struct alignas(64) Stream {
     std::optional<NodeId> source;
   } repair;
 
-  /// How far each witness has said that it has it on disk.
-  Tally<std::uint64_t> disks;
   /// At a witness: how far its own disk has it, and whether its life is there.
   std::uint64_t on_disk = 0;
   bool life_on_disk = false;
@@ -98,7 +104,7 @@ struct alignas(64) Stream {
 /// The part of another node's vector that this one has yet to reach.
 class Target {
  public:
-  void reserve(std::size_t needs) { needs_.reserve(needs); }
+  void clear() { needs_.clear(); }
   void need(Stream& stream, std::uint64_t number) { needs_.emplace_back(&stream, number); }
   /// Whether every need has been applied by now, or is in the totals. Ask a target only one of the two.
   bool covered() { return is_reached(&Stream::through); }
@@ -148,6 +154,7 @@ class Streams {
       const auto* const stream = reinterpret_cast<const char*>(current_[publisher]);
       __builtin_prefetch(stream, 1);
       __builtin_prefetch(stream + 64, 1);
+      __builtin_prefetch(stream + 128, 1);
       __builtin_prefetch(&current_low_[publisher], 1);
     }
   }
@@ -155,8 +162,8 @@ class Streams {
   /// Oldest first.
   [[nodiscard]] const std::vector<Stream*>& lives_of(std::uint16_t publisher) const { return lives_[publisher]; }
   /// In the order in which they were opened. Every restart adds one, so nothing that is done routinely may use this.
-  [[nodiscard]] std::deque<Stream>& all() { return all_; }
-  [[nodiscard]] const std::deque<Stream>& all() const { return all_; }
+  [[nodiscard]] std::pmr::deque<Stream>& all() { return all_; }
+  [[nodiscard]] const std::pmr::deque<Stream>& all() const { return all_; }
   /// Whether a later life has had an update applied. One that has only been heard of may have died unregistered.
   [[nodiscard]] bool is_overtaken(const Stream& stream) const {
     return !stream.newest && current_[stream.publisher] != nullptr && current_[stream.publisher]->life > stream.life;
@@ -211,8 +218,9 @@ class Streams {
   /// the two are near each other and agree on which lives are current and where the others ended, except that this
   /// node may have more of one of those.
   /// With `behind`, also lists the streams in which the receipt is behind. With `all`, returns the whole vector.
-  [[nodiscard]] std::optional<Target> read(const Progress& receipt, std::vector<Stream*>* behind,
-                                           bool all = false) const;
+  /// `target` gives only its memory.
+  [[nodiscard]] std::optional<Target> read(const Progress& receipt, std::vector<Stream*>* behind, bool all = false,
+                                           Target target = {}) const;
 
  private:
   static constexpr std::size_t kUnfinishedInTurn = 4;
@@ -229,7 +237,10 @@ class Streams {
   std::uint64_t digest_ = 0;
   std::uint64_t retired_digest_ = 0;
   std::uint64_t newest_digest_ = 0;
-  std::deque<Stream> all_;
+  /// Where publishers are many, their streams share one huge page. A node wakes with none of its pages in the TLB.
+  Pages<std::byte> page_;
+  std::pmr::monotonic_buffer_resource memory_{page_.all().data(), page_.size()};
+  std::pmr::deque<Stream> all_{&memory_};
   /// Those that are neither their publisher's newest nor retired.
   std::deque<Stream*> past_;
   std::vector<std::vector<Stream*>> lives_;

@@ -23,12 +23,6 @@ Time first_due(const Stream& stream, const auto& early) {
   return stream.has_early && stream.early.begin()->first > stream.through + 1 ? stream.lacking_since : kNever;
 }
 
-/// Returns how far the stream is then known to be saved.
-std::uint64_t on_disk(std::size_t witness, Stream& stream, std::uint64_t number) {
-  stream.disks.state(witness, number);
-  return stream.disks.of_two();
-}
-
 void add_names(std::vector<std::uint16_t>& sorted, const auto& by_publisher) {
   for (const auto& [publisher, place] : by_publisher) {
     if (const auto at = std::ranges::lower_bound(sorted, publisher);
@@ -42,8 +36,9 @@ void add_names(std::vector<std::uint16_t>& sorted, const auto& by_publisher) {
 
 void Proof::on_applied(Stream& stream, const Update& update, Time now) {
   const Place place{&stream, update.header.id.number};
+  const Dating& dating = dating_of(update.frame.stamp(), now);
   if (place.number > stream.saved) {
-    note_waiting(place, update.frame.stamp(), now);
+    note_waiting(place, dating.earliest);
   }
   if (ledger_->streams.is_overtaken(stream)) {
     return;
@@ -51,7 +46,7 @@ void Proof::on_applied(Stream& stream, const Update& update, Time now) {
   const std::uint16_t publisher = stream.publisher;
   const bool was_silent = now - ledger_->heard(publisher) > timers::kSilent;
   // An update that waits behind a hole is not applied, so only now does it keep its publisher from being silent.
-  ledger_->hear(publisher, std::min(stream.clock.local(end_of(update.header)), date_of(stream, update, now)));
+  ledger_->hear(publisher, std::min(stream.clock.local(end_of(update.header)), date_of(stream, update, dating)));
   if (ledger_->has_ended_holding()) {
     drained_[publisher] = place;
   } else if (was_silent) {
@@ -59,26 +54,34 @@ void Proof::on_applied(Stream& stream, const Update& update, Time now) {
   }
 }
 
-void Proof::note_waiting(const Place& place, const Stamp& stamp, Time now) {
-  const Time stamped = std::min(now, link_->earliest(stamp.epoch, stamp.time_us).value_or(now));
-  for (auto earlier = waiting_.rbegin(); earlier != waiting_.rend() && earlier->stamped > stamped; ++earlier) {
-    earlier->stamped = stamped;
+const Proof::Dating& Proof::dating_of(const Stamp& stamp, Time now) {
+  if (stamp.time_us != dating_.time_us || stamp.epoch != dating_.epoch || now != dating_.now) {
+    dating_ = {stamp.epoch, stamp.time_us, now, std::min(now, link_->earliest(stamp.epoch, stamp.time_us).value_or(now))};
+    if (link_->knows(stamp.epoch)) {
+      dating_.due = now - link_->since(stamp, now);
+    }
   }
-  waiting_.push_back({place, stamped});
+  return dating_;
+}
+
+void Proof::note_waiting(const Place& place, Time stamped) {
+  waiting_.push_back({place, ++noted_});
+  while (!oldest_.empty() && oldest_.back().stamped >= stamped) {
+    oldest_.pop_back();
+  }
+  oldest_.push_back({stamped, noted_});
 }
 
 /// The publisher's clock cannot date the first updates that a node gets of a stream, so the stamp must.
-Time Proof::date_of(Stream& stream, const Update& update, Time now) {
-  const Stamp stamp = update.frame.stamp();
+Time Proof::date_of(Stream& stream, const Update& update, const Dating& dating) {
   const UpdateHeader& header = update.header;
-  if (link_->knows(stamp.epoch)) {
+  if (dating.due) {
     stream.clock_is_settled =
         stream.clock_is_settled || stream.first_samples.are_over(header.id.number, header.unsaved);
-    const Time stamped = now - link_->since(stamp, now);
     if (stream.clock_is_settled) {
-      return stamped;
+      return *dating.due;
     }
-    ledger_->glimpse(stream.publisher, stamped);
+    ledger_->glimpse(stream.publisher, *dating.due);
   }
   // It may be of any age. But if it calls an update saved that was lacking under a proof, it is later than
   // that.
@@ -91,24 +94,26 @@ Time Proof::date_of(Stream& stream, const Update& update, Time now) {
   return is_same_life ? unsaved_at : kLongAgo;
 }
 
+void Proof::on_disk(std::size_t witness, Stream& stream, std::uint64_t number) {
+  stream.disks.state(witness, number);
+  ledger_->save_soon(stream, stream.disks.of_two());
+}
+
 bool Proof::on_receipt(std::size_t witness, const Progress& receipt, std::optional<Time> after, Time now,
                        std::vector<Stream*>* behind) {
-  std::optional<Target> target = ledger_->streams.read(receipt, behind);
+  std::optional<Target> target = ledger_->streams.read(receipt, behind, false, std::move(spare_[witness]));
   if (!target) {
     return false;
   }
-  for (const Stream* const stream : target->needs() | std::views::keys) {
-    __builtin_prefetch(&stream->disks, 1);
-    ledger_->retained.anticipate(*stream);
-  }
-  advanced_.clear();
   for (const auto& [stream, number] : target->needs()) {
-    ledger_->want(*stream, number, std::nullopt, now);
-    if (const std::uint64_t saved = on_disk(witness, *stream, number); saved > stream->saved) {
-      advanced_.emplace_back(stream, saved);
+    if (number > stream->through) {
+      ledger_->want(*stream, number, std::nullopt, now);
     }
+    on_disk(witness, *stream, number);
   }
-  ledger_->save(advanced_, now);
+  if (!ledger_->sums_in_turns) {
+    ledger_->sum_due(now);
+  }
   claim(witness, std::move(*target), after, now);
   return true;
 }
@@ -134,9 +139,9 @@ void Proof::claim(std::size_t witness, Target vector, std::optional<Time> after,
 
 void Proof::on_vector(std::size_t witness, const PeerVector& vector, Time now) {
   for (const VectorRow& row : vector.rows) {
-    Stream& stream = ledger_->streams.open(row.applied);
-    ledger_->save(stream, on_disk(witness, stream, row.on_disk), now);
+    on_disk(witness, ledger_->streams.open(row.applied), row.on_disk);
   }
+  ledger_->sum_due(now);
 }
 
 void Proof::forget(std::size_t witness) {
@@ -154,6 +159,7 @@ void Proof::advance(Time now) {
     for (std::size_t index = claims.size(); index-- > 0;) {
       if (claims[index].target.summed()) {
         covered_.state(witness, claims[index].after);
+        spare_[witness] = std::move(claims[index].target);
         claims.erase(claims.begin(), claims.begin() + static_cast<std::ptrdiff_t>(index) + 1);
         break;
       }
@@ -161,15 +167,24 @@ void Proof::advance(Time now) {
   }
   proven_ = std::max(proven_, covered_.of_two());
 
-  // What an ended life left with no two disks may never be saved.
-  const auto is_orphan = [this](const Waiting& one) {
-    return one.stamped < proven_ && ledger_->streams.is_overtaken(*one.stream);
-  };
-  while (!waiting_.empty() && (waiting_.front().is_summed() || is_orphan(waiting_.front()))) {
-    waiting_.pop_front();
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    const Waiting& first = waiting_.front();
+    while (oldest_.front().until < first.serial) {
+      oldest_.pop_front();
+    }
+    // What an ended life left with no two disks may never be saved.
+    if (!first.is_summed() && (oldest_.front().stamped >= proven_ || !ledger_->streams.is_overtaken(*first.stream))) {
+      break;
+    }
   }
-  if (waiting_.size() > (2 * compacted_size_) + kFewWaiting) {
-    std::erase_if(waiting_, [](const Waiting& one) { return one.is_summed(); });
+  if (waiting_.empty()) {
+    oldest_.clear();
+  } else if (waiting_.size() > (2 * compacted_size_) + kFewWaiting) {
+    for (const Waiting& one : std::exchange(waiting_, {})) {
+      if (!one.is_summed()) {
+        waiting_.push_back(one);
+      }
+    }
     compacted_size_ = waiting_.size();
   }
   for (auto* const named : {&returned_, &drained_}) {
@@ -183,7 +198,7 @@ bool Proof::is_dead_end(const Stream& stream) const {
 }
 
 Time Proof::oldest_lacking(Time now) const {
-  Time oldest = waiting_.empty() ? kNever : waiting_.front().stamped;
+  Time oldest = waiting_.empty() ? kNever : oldest_.front().stamped;
   oldest = std::min(oldest, now - link_->horizon());
   for (const Stream* const stream : ledger_->lagging) {
     oldest = is_dead_end(*stream) ? oldest : std::min(oldest, first_due(*stream, stream->early));

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/base/fifo.hpp"
 #include "protocol/exact/ledger/ledger.hpp"
 #include "protocol/exact/repair/vectors.hpp"
 #include "protocol/fabric/link/switch_link.hpp"
@@ -58,8 +59,21 @@ class Proof {
     [[nodiscard]] bool is_summed() const { return stream->summed >= number; }
   };
   struct Waiting : Place {
-    /// No later than the stamp of this update, or of any that came after it.
+    std::uint64_t serial = 0;
+  };
+  /// No update from the last span's end up to the serial `until`, or any later one, was stamped before this.
+  struct Span {
     Time stamped;
+    std::uint64_t until = 0;
+  };
+  /// What the link says of a stamp at `now`. All updates of a switch's batch have the same.
+  struct Dating {
+    Epoch epoch{};
+    std::uint64_t time_us = 0;
+    Time now = kLongAgo;
+    /// It was stamped no sooner than the first. It should have arrived by the second, if the switch's clock is known.
+    Time earliest;
+    std::optional<Time> due;
   };
   /// An update whose stamp could not be read, and a time at which it was not yet saved.
   struct Undated {
@@ -68,21 +82,27 @@ class Proof {
   };
 
   void claim(std::size_t witness, Target vector, std::optional<Time> after, Time now);
-  void note_waiting(const Place& place, const Stamp& stamp, Time now);
+  void on_disk(std::size_t witness, Stream& stream, std::uint64_t number);
+  const Dating& dating_of(const Stamp& stamp, Time now);
+  void note_waiting(const Place& place, Time stamped);
   /// When an update that has just been applied shows its publisher to have been alive. kLongAgo if it shows nothing.
-  Time date_of(Stream& stream, const Update& update, Time now);
+  Time date_of(Stream& stream, const Update& update, const Dating& dating);
 
   const Context* context_;
   const SwitchLink* link_;
   Ledger* ledger_;
   Time started_ = kNever;
-  /// Kept for its memory.
-  std::vector<std::pair<Stream*, std::uint64_t>> advanced_;
+  Dating dating_;
+  /// Kept for their memory.
+  std::array<Target, kWitnesses> spare_;
   std::array<std::deque<Claim>, kWitnesses> claims_;
   Tally<Time> covered_{kLongAgo};
   Time proven_ = kLongAgo;
   /// In the order in which they were applied. Any but the first may have been summed.
-  std::deque<Waiting> waiting_;
+  Fifo<Waiting> waiting_;
+  /// Their times rise, and the first has the first that waits.
+  std::deque<Span> oldest_;
+  std::uint64_t noted_ = 0;
   std::size_t compacted_size_ = 0;
   /// These three are by publisher. One that was silent, or held counts back, is named until the totals have the
   /// update that ended it.

@@ -12,8 +12,9 @@ namespace {
 constexpr std::size_t kMostServedInRealTime = 256;
 /// Between two turns of a taker that dozes. A tick brings a turn too, so there is one more between two ticks.
 constexpr Duration kTakerNap = std::chrono::microseconds(5500);
-/// A tick that is published later than this shows that the host is full.
+/// A tick that is published later than this shows that the host is full, and it counts as full for so long.
 constexpr Duration kLateAtFullHost = std::chrono::milliseconds(2);
+constexpr Duration kFullHostKept = std::chrono::milliseconds(200);
 
 /// A nap ends before it would make answers stale. Where they are far from fresh, no turn would help.
 Duration nap_for(std::optional<Duration> age, Duration bound) {
@@ -128,11 +129,10 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
 }
 
 /// Pages are the KeeperMachine's. A replica that takes updates gets the digests of all blocks.
-/// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
 bool ReplicaMachine::ignores(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
-  if (frame && (frame->kind() == Kind::kRollup || frame->kind() == Kind::kProgress)) {
-    return frame->kind() == Kind::kRollup || context_->backlogged;
+  if (frame && frame->kind() == Kind::kRollup) {
+    return true;
   }
   return frame && frame->kind() == Kind::kDigest && frame->topic() != kDigestTopic &&
          frame->topic() != digest_topic_of(index_of(context_->self));
@@ -147,7 +147,7 @@ bool ReplicaMachine::dozes() const {
   }
   const bool is_alert = link_.uses_leaf() || link_.suspects() || !subscriber_->follower().ledger.lagging.empty();
   return load_.is_heavy() && subscriber_->caught_up() && publisher_.can_doze() &&
-         (!is_alert || publisher_.lateness() > kLateAtFullHost);
+         (!is_alert || is_host_full_);
 }
 
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
@@ -183,7 +183,7 @@ void ReplicaMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       progress_heard_.state(witness, now);
       context_->with<Progress>(*frame, [&](const Progress& receipt) {
         if (admit(witness, receipt.lives) && subscriber_) {
-          subscriber_->on_progress(witness, receipt);
+          subscriber_->on_progress(witness, receipt, now);
         }
       });
       break;
@@ -327,18 +327,23 @@ Time ReplicaMachine::poll(Time now) {
   const Time link = link_.poll(now);
   const Time publisher = std::min(link, publisher_.poll(now));
   tell_keeper(has_saving_stopped, now);
-  load_.note(context_->metrics.updates_applied, now);
+  if (subscriber_) {
+    load_.note(context_->metrics.updates_applied, now);
+    late_at_ = publisher_.lateness() > kLateAtFullHost ? now : late_at_;
+    is_host_full_ = now - late_at_ < kFullHostKept;
+  }
   if (!dozes()) {
     return std::min({next, watch, publisher});
   }
   if (!subscriber_) {
     return kNever;
   }
-  const bool is_host_full = publisher_.lateness() > kLateAtFullHost;
-  const Duration bound = context_->cluster.tuning.freshness_bound;
+  // On a full host each further turn would take from the others' merging, so all waits for the next tick.
+  if (is_host_full_ && next > now + kAtLeisure) {
+    return now + (2 * context_->cluster.tuning.tick);
+  }
   // A taker loses updates for as long as it has not noticed that its switch is gone.
-  return std::min(
-      {next, watch, link, now + (is_host_full ? kTakerNap : nap_for(subscriber_->freshness(now).age, bound))});
+  return std::min({next, watch, link, now + nap_for(subscriber_->age(now), context_->cluster.tuning.freshness_bound)});
 }
 
 bool ReplicaMachine::subscribed(Topic topic) const {

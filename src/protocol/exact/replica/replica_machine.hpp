@@ -80,6 +80,9 @@ class ReplicaMachine final : public Machine, public OwnTotals {
   /// When a digest last came from a witness that hears no other.
   Time witness_alone_at_ = kLongAgo;
   Load load_{kHeavyAtTaker};
+  /// When a tick was last published late.
+  Time late_at_ = kLongAgo;
+  bool is_host_full_ = false;
   std::optional<Subscriber> subscriber_;
   /// Only without a subscriber, which has one.
   std::optional<RepairServer> publishers_server_;

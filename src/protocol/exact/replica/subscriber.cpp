@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 /// A witness that is behind on everything would otherwise be told so by every replica, in full.
 constexpr std::size_t kMostOrphansOffered = 16;
+/// In bytes of updates. It takes about half a millisecond, and readers wait meanwhile.
+constexpr std::size_t kMostMergedInTurn = std::size_t{1} << 19U;
 
 }  // namespace
 
@@ -21,7 +23,9 @@ Subscriber::Subscriber(Context& context, const SwitchLink& link, Observer& obser
       link_(&link),
       observer_(&observer),
       admit_(std::move(admit)),
-      follower_(context, *this, link, context.cluster.tuning.replica_retain_bytes, std::move(topics)) {}
+      follower_(context, *this, link, context.cluster.tuning.replica_retain_bytes, std::move(topics)) {
+  follower_.ledger.sums_in_turns = true;
+}
 
 void Subscriber::on_applied(Stream& stream, const Update& update, Time now) { proof_.on_applied(stream, update, now); }
 
@@ -53,9 +57,13 @@ void Subscriber::on_summed(Stream& stream, const Update& update, std::uint32_t e
                         now);
 }
 
-void Subscriber::on_progress(std::size_t witness, const Progress& receipt) {
+void Subscriber::on_progress(std::size_t witness, const Progress& receipt, Time now) {
   low_bits_[witness].assign(receipt.low_bits.begin(), receipt.low_bits.end());
   unread_[witness].emplace(receipt).low_bits = low_bits_[witness];
+  // A backlog is merged as it is read.
+  if (follower_.ledger.retained.position() - merged_at_ > kMostMergedInTurn / 2) {
+    merge(now);
+  }
 }
 
 void Subscriber::read_receipt(std::size_t witness, const Progress& receipt, Time now) {
@@ -106,12 +114,18 @@ WitnessState Subscriber::describe_self(NodeId /*to*/, const VectorRequest& /*req
 
 bool Subscriber::serves_snapshot(NodeId /*to*/) const { return caught_up_ && !follower_.repairer.needs_snapshot(); }
 
-Time Subscriber::poll(Time now) {
+bool Subscriber::merge(Time now) {
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     if (const std::optional<Progress> receipt = std::exchange(unread_[witness], std::nullopt)) {
       read_receipt(witness, *receipt, now);
     }
   }
+  merged_at_ = follower_.ledger.retained.position();
+  return follower_.ledger.sum_due(now, kMostMergedInTurn);
+}
+
+Time Subscriber::poll(Time now) {
+  const bool is_merging = merge(now);
   proof_.advance(now);
   // Nobody can fill such a hole, and repair would go on asking.
   for (Stream* const stream : follower_.ledger.lagging) {
@@ -125,7 +139,7 @@ Time Subscriber::poll(Time now) {
     // To an observer, all that has come so far is one jump.
     on_snapshot(now);
   }
-  return std::min(follower_.poll(now), compare_vectors(now));
+  return std::min({follower_.poll(now), compare_vectors(now), is_merging ? now + kAtLeisure : kNever});
 }
 
 Time Subscriber::compare_vectors(Time now) {
@@ -166,11 +180,18 @@ Time Subscriber::compare_vectors(Time now) {
   return due();
 }
 
+std::optional<Duration> Subscriber::age(Time now) const {
+  if (!caught_up_ || proof_.proven() == kLongAgo) {
+    return std::nullopt;
+  }
+  return now - std::min(proof_.proven(), proof_.oldest_lacking(now));
+}
+
 Freshness Subscriber::freshness(Time now) const {
   Freshness freshness = proof_.missing(now);
-  if (caught_up_ && proof_.proven() != kLongAgo) {
+  freshness.age = age(now);
+  if (freshness.age) {
     const Tuning& tuning = context_->cluster.tuning;
-    freshness.age = now - std::min(proof_.proven(), proof_.oldest_lacking(now));
     freshness.fresh = *freshness.age <= tuning.freshness_bound && has_enough_publishers(context_->cluster, freshness);
   }
   return freshness;

@@ -19,11 +19,12 @@ class Subscriber final : private Follower::Host {
   Subscriber(Context& context, const SwitchLink& link, Observer& observer, std::vector<bool> topics, Admit admit);
 
   /// It must come from a witness life that counts. The next poll reads each witness's last.
-  void on_progress(std::size_t witness, const Progress& receipt);
+  void on_progress(std::size_t witness, const Progress& receipt, Time now);
   void forget(std::size_t witness);
   Time poll(Time now);
 
   [[nodiscard]] bool caught_up() const { return caught_up_; }
+  [[nodiscard]] std::optional<Duration> age(Time now) const;
   [[nodiscard]] Freshness freshness(Time now) const;
   [[nodiscard]] Follower& follower() { return follower_; }
   [[nodiscard]] const Follower& follower() const { return follower_; }
@@ -37,6 +38,8 @@ class Subscriber final : private Follower::Host {
   [[nodiscard]] bool serves_snapshot(NodeId to) const override;
 
   void read_receipt(std::size_t witness, const Progress& receipt, Time now);
+  /// Reads the receipts, and sums what they save. Returns whether more is left.
+  bool merge(Time now);
   Time compare_vectors(Time now);
 
   Context* context_;
@@ -53,6 +56,8 @@ class Subscriber final : private Follower::Host {
   /// The receipts that the next poll reads, and their bytes.
   std::array<std::optional<Progress>, kWitnesses> unread_;
   std::array<Buffer, kWitnesses> low_bits_;
+  /// Where the ring stood at the last merge().
+  std::uint64_t merged_at_ = 0;
   /// When each witness's receipt could last be read.
   Tally<Time> readable_{kLongAgo};
   Time unreadable_at_ = kLongAgo;

@@ -151,7 +151,7 @@ Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
 }
 
 void Log::begin_sync(Time now) {
-  std::deque<Stream>& streams = follower_->ledger.streams.all();
+  std::pmr::deque<Stream>& streams = follower_->ledger.streams.all();
   for (; lives_logged_ < streams.size(); ++lives_logged_) {
     if (Stream& stream = streams[lives_logged_]; !follower_->ledger.streams.is_void(stream)) {
       append_record(pending_.last, RecordType::kPublisherLife, serialize(stream.at(0)));
