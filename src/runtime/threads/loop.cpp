@@ -81,18 +81,58 @@ void Loop::acquire(std::unique_lock<std::mutex>& held) const {
   }
 }
 
+void Loop::give_way(std::unique_lock<std::mutex>& held) const {
+  if (const unsigned admitted = admitted_; admitted != queued_ && held.owns_lock()) {
+    held.unlock();
+    admitted_.wait(admitted);
+    acquire(held);
+  }
+}
+
 void Loop::call_out(const std::function<void()>& work) {
   const auto held = lock();
+  call_inside(work);
+}
+
+void Loop::call_inside(const std::function<void()>& work) {
   const absl::Cleanup restore = [this, before = inside_.exchange(std::this_thread::get_id())] { inside_ = before; };
   work();
 }
 
-Time Loop::take_turn() {
+bool Loop::merges() const {
+  return fast_ != nullptr && !fast_->publishes() && role_of(work_->contexts().front().self) == Role::kReplica;
+}
+
+bool Loop::stand_in() {
+  if (is_receiving()) {
+    return false;
+  }
+  Time due = kLongAgo;
+  call_inside([&] {
+    has_memory_for([&] {
+      Time limit = Clock::now();
+      if (!receive(Queue::kUrgent, limit)) {
+        due = machine_->poll(latest_ = Clock::now());
+      }
+    });
+  });
+  flush();
+  if (due < due_ || !machine_->dozes()) {
+    wake();
+  }
+  return true;
+}
+
+Time Loop::take_turn(std::unique_lock<std::mutex>& held) {
   if (work_->is_frozen()) {
     work_->before_poll();
     return kNever;
   }
-  receive();
+  {
+    receiving_ = merges() ? &held : nullptr;
+    const absl::Cleanup end = [this] { receiving_ = nullptr; };
+    receive();
+  }
   work_->before_poll();
   ++metrics().turns;
   return machine_->poll(latest_ = Clock::now());
@@ -106,7 +146,7 @@ void Loop::run(const std::stop_token& stop) {
     }
     inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     Time due = kLongAgo;
-    has_memory_for([&] { due = take_turn(); });
+    has_memory_for([&] { due = take_turn(held); });
     inside_.store({}, std::memory_order_relaxed);
     flush();
     is_dozing_.store(machine_->dozes(), std::memory_order_relaxed);
@@ -117,6 +157,10 @@ void Loop::run(const std::stop_token& stop) {
     }
     const bool unfinished = unfinished_;
     const bool is_at_leisure = due <= latest_ + kAtLeisure;
+    due_ = due;
+    if (unfinished || is_at_leisure) {
+      give_way(held);
+    }
     held.unlock();
     if (unfinished) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
@@ -237,8 +281,10 @@ void Loop::end_receiving(bool unfinished) {
 bool Loop::receive(Queue queue, Time& limit) {
   while (true) {
     Time began = kNever;
-    const bool is_full =
-        receiver_.receive(queue, [&](const Delivery& delivery, Time now) { deliver(delivery, began = now); });
+    const bool is_full = receiver_.receive(queue, [&, is_late = merges()](const Delivery& delivery, Time now) {
+      began = now;
+      is_late ? deliver_late(delivery, now) : deliver(delivery, now);
+    });
     if (began == kNever && !is_full) {
       return false;
     }
@@ -250,6 +296,18 @@ bool Loop::receive(Queue queue, Time& limit) {
     if (!more || done >= limit) {
       return more;
     }
+  }
+}
+
+void Loop::deliver_late(const Delivery& delivery, Time now) {
+  // A nap must not pass for a delay on the path, or hide how long a switch has been silent. The wait is measured on
+  // the wall clock, which may step, but a date that is too early only makes answers older.
+  latest_ = std::max(latest_, now - delivery.waited);
+  deliver(delivery, latest_);
+  if (is_receiving() && admitted_ != queued_) {
+    inside_.store({}, std::memory_order_relaxed);
+    give_way(*receiving_);
+    inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   }
 }
 

@@ -73,8 +73,15 @@ class Loop : public Network {
   /// Whoever has called this may use the machine. The application's code that runs under the lock, in a turn or in
   /// call_out(), gets one that owns nothing, and must not wait for the thread.
   [[nodiscard]] std::unique_lock<std::mutex> lock() const;
+  /// Between the parts of long work: lets a caller who waits have the lock first.
+  void give_way(std::unique_lock<std::mutex>& held) const;
   /// Runs the application's code under the lock.
   void call_out(const std::function<void()>& work);
+  /// Under the lock: takes in what has come and polls the machine, on the caller's thread. Returns false if the
+  /// thread is in the middle of a turn.
+  bool stand_in();
+  /// Under the lock: the thread has let the caller in between two trains, and will go on with the rest.
+  [[nodiscard]] bool is_receiving() const { return receiving_ != nullptr; }
   /// Sends what the machine has sent so far. Only under the lock.
   void flush() { metrics().dropped_send += outbox_.flush(); }
   [[nodiscard]] bool started() const { return thread_.joinable(); }
@@ -115,12 +122,16 @@ class Loop : public Network {
   }
 
  private:
+  void call_inside(const std::function<void()>& work);
   void acquire(std::unique_lock<std::mutex>& held) const;
   /// Takes in the trains that the fast thread has passed on, and lets a caller who waits have the lock after each.
   void take_pages(std::unique_lock<std::mutex>& held);
   void take_passed(std::size_t trains);
   /// Returns when the next is due.
-  Time take_turn();
+  Time take_turn(std::unique_lock<std::mutex>& held);
+  /// Whether it is the first thread of a replica that takes updates.
+  [[nodiscard]] bool merges() const;
+  void deliver_late(const Delivery& delivery, Time now);
   void listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time until);
   void deliver(const Delivery& delivery, Time now);
   void deliver(NodeId from, Bytes datagram, Time now);
@@ -144,6 +155,10 @@ class Loop : public Network {
   unsigned awaited_reads_ = 0;
   /// The last turn left datagrams in the socket.
   bool unfinished_ = false;
+  /// The thread's lock, while it receives at a replica that takes updates.
+  std::unique_lock<std::mutex>* receiving_ = nullptr;
+  /// When it will next wake by itself.
+  Time due_ = kLongAgo;
   /// The latest time that the thread has given the machine.
   Time latest_ = kLongAgo;
   Receiver::Wakening wakening_;

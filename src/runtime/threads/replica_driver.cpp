@@ -40,7 +40,7 @@ std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
     : Driver(cluster, Role::kReplica, id,
              id < cluster.replicas.size() && !takes_updates(cluster.replicas[id], options.topics)),
-      Audience(cluster.shards, [this] { wake(); }),
+      Audience(cluster.shards, fast().publishes(), [this] { wake(); }),
       ticks_(cluster.variables, fast(), loop(), *this),
       replica_(resume(cluster), fast().publishes() ? static_cast<Observer&>(relay_) : *this, options.topics,
                Clock::now()),
@@ -49,6 +49,8 @@ ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const Rep
   if (fast().publishes()) {
     ticks_.publish_to(replica_);
     replica_.connect([this] { wake(); }, [this] { fast().wake(); });
+  } else {
+    socket().time_arrivals();
   }
   if (totals_.takes_sums() && !options.topics && Segments(map().whole()).keys() >= kKeysOfLongRollups) {
     fast().passed().touch();
@@ -164,7 +166,7 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
     held.unlock();
     alone.lock();
     held.lock();
-    turned_.wait(held, [this] { return has_thawed_ || stopping_; });
+    turned_.wait(held, [this] { return (has_thawed_ && !loop().is_receiving()) || stopping_; });
     is_frozen_ = true;
   }
   const absl::Cleanup thaw = [&] {
@@ -200,12 +202,15 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
   return Reading(std::move(freshness), std::move(totals), now);
 }
 
-/// The reader does not take the turn itself, since that would call observers on its thread.
+/// The reader has a core, which the first thread may lack. But only prompt observers may be called on its thread.
 bool ReplicaDriver::refresh(std::unique_lock<std::mutex>& held, std::optional<Duration> age, Duration bound, Time now) {
   const Duration napped = now - turned_at_;
   if (!age || *age <= bound || *age - napped > bound || napped < kWaitForTurn || !naps() || !may_wait(held) ||
       is_frozen_) {
     return false;
+  }
+  if (are_prompt() && loop().stand_in()) {
+    return true;
   }
   wake();
   return turned_.wait_for(held, kWaitForTurn, [&] { return turned_at_ >= now; });
