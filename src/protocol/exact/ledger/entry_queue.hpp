@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,7 +20,7 @@ class EntryQueue {
     std::uint32_t counts;
   };
   /// How far past a part's items a reader may look, to prefetch. The keys there are stale.
-  static constexpr std::size_t kSlack = 64;
+  static constexpr std::size_t kSlack = 512;
 
   /// `random` staggers the parts, and the nodes that share a machine.
   EntryQueue(std::uint32_t keys, std::uint64_t random);
@@ -27,26 +28,10 @@ class EntryQueue {
   [[nodiscard]] std::size_t parts() const { return ends_.size(); }
   [[nodiscard]] std::size_t part_of(std::uint32_t key) const { return key >> shift_; }
 
-  /// Calls `empty(part)` for each that becomes full, which must take() it.
-  void push(const Columns& entries, const auto& empty) {
-    Item* const items = items_.all().data();
-    std::uint32_t* const ends = ends_.data();
-    const std::uint32_t* const keys = entries.keys;
-    const std::uint32_t* const counts = entries.counts;
-    const unsigned shift = shift_;
-    const std::uint32_t last = room_ - 1;
-    for (std::size_t index = 0, size = entries.size; index < size; ++index) {
-      const std::uint32_t key = keys[index];
-      const std::size_t part = key >> shift;
-      const std::uint32_t at = ends[part]++;
-      Item* const item = items + at + (part * kSkew);
-      *item = {key, counts[index]};
-      // A store that misses the cache holds up every later one.
-      __builtin_prefetch(item + kWriteAhead, 1);
-      if ((at & last) == last) [[unlikely]] {
-        empty(part);
-      }
-    }
+  /// Before the next push, take() each part that full_part() names.
+  void push(const Columns& entries);
+  [[nodiscard]] std::optional<std::size_t> full_part() {
+    return unchecked_ < kMaxBlockEntries ? std::nullopt : find_full_part();
   }
   /// Valid until the next push.
   std::span<const Item> take(std::size_t part);
@@ -55,16 +40,18 @@ class EntryQueue {
 
  private:
   static constexpr std::size_t kWriteAhead = 24;
-  /// Parts lie this much further apart than their room, or they would compete for the same sets of the cache.
-  static constexpr std::size_t kSkew = 8;
+
+  std::optional<std::size_t> find_full_part();
 
   unsigned shift_;
-  /// For each part. It is a power of two.
+  /// A part is full at about so many items, and begins a stride after the one before.
   std::uint32_t room_;
-  /// By part, and counted through the rooms of all. A part goes back to the start of its room only when that is full,
-  /// so reads do not bring the parts into step.
+  std::uint32_t stride_;
+  /// By part: where its next item goes, and from where on it is full.
   std::vector<std::uint32_t> ends_;
-  std::vector<std::uint32_t> begins_;
+  std::vector<std::uint32_t> limits_;
+  /// Items that have come since no part was full.
+  std::size_t unchecked_ = 0;
   Pages<Item> items_;
 };
 

@@ -10,10 +10,10 @@
 namespace tallycast {
 namespace {
 
-constexpr std::size_t kLookAhead = 48;
-static_assert(kLookAhead <= EntryQueue::kSlack);
-/// Of the queue itself, in items.
-constexpr std::size_t kReadAhead = 256;
+/// In items: how far ahead their residuals are fetched, and they themselves.
+constexpr std::size_t kLookAhead = 128;
+constexpr std::size_t kReadAhead = EntryQueue::kSlack;
+constexpr std::size_t kItemsInLine = 8;
 
 void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
   const std::size_t size = std::exchange(entries.size, 0);
@@ -86,7 +86,10 @@ std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys, const std
   if (decoded_.any_large) {
     add_large();
   }
-  queue_.push(decoded_, [this](std::size_t part) { add_queued(part); });
+  queue_.push(decoded_);
+  while (const std::optional<std::size_t> part = queue_.full_part()) {
+    add_queued(*part);
+  }
   pristine_ = false;
   return valid ? std::optional(static_cast<std::uint32_t>(decoded_.size)) : std::nullopt;
 }
@@ -115,10 +118,8 @@ void Totals::add_queued(std::size_t part) const {
   const EntryQueue::Item* const items = queued.data();
   std::uint32_t* const residuals = residuals_.all().data();
   std::pair<std::uint32_t, std::uint32_t> spill;
-#pragma GCC unroll 4
-  for (std::size_t index = 0; index < queued.size(); ++index) {
-    __builtin_prefetch(items + std::min(index + kReadAhead, queued.size()));
-    __builtin_prefetch(residuals + items[index + kLookAhead].key, 1);
+  const auto add = [&](std::size_t index) __attribute__((always_inline)) {
+    __builtin_prefetch(residuals + items[index + kLookAhead].key, 0, 2);
     const auto [key, counts] = items[index];
     std::uint32_t& residual = residuals[key];
     residual += counts & ~small::kTooLarge;
@@ -128,6 +129,17 @@ void Totals::add_queued(std::size_t part) const {
       add_to_base(spill.first, small::unpack(spill.second));
       spill = {key, std::exchange(residual, 0)};
     }
+  };
+  std::size_t next = 0;
+  for (; next + kItemsInLine <= queued.size(); next += kItemsInLine) {
+    __builtin_prefetch(items + next + kReadAhead, 0, 2);
+#pragma GCC unroll 8
+    for (std::size_t step = 0; step < kItemsInLine; ++step) {
+      add(next + step);
+    }
+  }
+  for (; next < queued.size(); ++next) {
+    add(next);
   }
   add_to_base(spill.first, small::unpack(spill.second));
 }
