@@ -1,6 +1,7 @@
 #include "runtime/net/egress.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/wire/subscription.hpp"
@@ -47,7 +48,8 @@ Egress::Sender::Sender(const Socket& socket, const Descriptor& fast_socket, std:
     : index(nth),
       exact_socket(socket.open_sender()),
       fast_batch(socket, fast_socket),
-      exact_batch(socket, exact_socket) {
+      exact_batch(socket, exact_socket),
+      shared(socket, exact_socket) {
   // The switch slows down only for updates, so the other queues must outlast a sender's wait for a core.
   fast.fill(EgressQueue({.delay = kLongestPause}));
   exact = fast;
@@ -174,6 +176,31 @@ void Egress::send_fast(Sender& sender) {
   }
 }
 
+bool Egress::send_shared(const Fanout& fanout, Sender& sender) {
+  const auto is_large = [](const Train& train) { return train.bytes.size() >= SharedTrain::kLeastBytes; };
+  const auto is_own = [&](NodeId port) { return sender_of(port, fanout) == sender.index; };
+  if (std::ranges::none_of(fanout.trains, is_large) ||
+      std::cmp_less(std::ranges::count_if(*fanout.ports, is_own), SharedTrain::kLeastPorts)) {
+    return false;
+  }
+  const auto flush = [&] { refused_.fetch_add(sender.exact_batch.send(MSG_DONTWAIT), std::memory_order_relaxed); };
+  std::size_t sends = 0;
+  for (const Train& train : fanout.trains) {
+    const bool is_shared = is_large(train) && sender.shared.load(train);
+    for (const NodeId port : *fanout.ports | std::views::filter(is_own)) {
+      if (!is_shared || !sender.shared.send(port)) {
+        sender.exact_batch.add(port, train.bytes, train.segment);
+      }
+      if (++sends % (kMostAtOnce / kSendCostBytes / 2) == 0) {
+        flush();
+        send_fast(sender);
+      }
+    }
+    flush();
+  }
+  return true;
+}
+
 void Egress::run(Sender& sender, const std::stop_token& stop) {
   prefer_this_thread(port_senders_ == 0 ? Urgency::kSwitch : Urgency::kRealTimeFirst);
   const real_time_heap::Membership heap;
@@ -186,7 +213,16 @@ void Egress::run(Sender& sender, const std::stop_token& stop) {
     send_fast(sender);
     Fanouts bulk;
     const Fanouts first = take(sender, sender.exact, &bulk);
-    send(first, bulk, sender.index, sender.exact_batch, [&] { send_fast(sender); });
+    const auto between = [&] { send_fast(sender); };
+    if (first.empty() || first.front()->traffic_class != TrafficClass::kUpdates) {
+      send(first, bulk, sender.index, sender.exact_batch, between);
+      continue;
+    }
+    for (const std::shared_ptr<const Fanout>& fanout : first) {
+      if (!send_shared(*fanout, sender)) {
+        send({fanout}, {}, sender.index, sender.exact_batch, between);
+      }
+    }
   }
 }
 

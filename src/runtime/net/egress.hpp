@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "protocol/base/metrics.hpp"
+#include "runtime/net/shared_train.hpp"
 #include "runtime/net/udp.hpp"
 
 namespace tallycast {
@@ -69,6 +70,7 @@ class Egress {
     Descriptor exact_socket;
     SendBatch fast_batch;
     SendBatch exact_batch;
+    SharedTrain shared;
     std::mutex mutex;
     std::condition_variable_any has_work;
     Queues fast;
@@ -84,6 +86,8 @@ class Egress {
   /// These two take the sender's lock.
   static Fanouts take(Sender& sender, Queues& queues, Fanouts* bulk = nullptr);
   void send_fast(Sender& sender);
+  /// Returns false, and sends nothing, unless it has large trains for many of the sender's ports.
+  bool send_shared(const Fanout& fanout, Sender& sender);
   /// To the ports of that sender. A port's first train of `bulk` comes right behind its first fanout, so that one send
   /// can take both, and the rest comes last. Calls `between` after every few sends.
   void send(const Fanouts& fanouts, const Fanouts& bulk, std::size_t sender, SendBatch& batch, const auto& between);

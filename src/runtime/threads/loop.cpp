@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMostLoopReceiving = 6ms;
 /// Callers who keep coming must not starve the timers either.
 constexpr Duration kMostGivingWay = 20ms;
+constexpr unsigned kFewSmallTrains = 4;
 constexpr Duration kStaleLook = 1ms;
 constexpr Duration kFreshLook = 100us;
 
@@ -281,10 +282,11 @@ void Loop::end_receiving(bool unfinished) {
 bool Loop::receive(Queue queue, Time& limit) {
   while (true) {
     Time began = kNever;
-    const bool is_full = receiver_.receive(queue, [&, is_late = merges()](const Delivery& delivery, Time now) {
+    const auto take = [&, is_late = merges()](const Delivery& delivery, Time now) {
       began = now;
       is_late ? deliver_late(delivery, now) : deliver(delivery, now);
-    });
+    };
+    const bool is_full = receiver_.receive(queue, take, small_trains_ < kFewSmallTrains && one_train_ ? one_train_->all() : std::span<std::uint8_t>());
     if (began == kNever && !is_full) {
       return false;
     }
@@ -304,6 +306,10 @@ void Loop::deliver_late(const Delivery& delivery, Time now) {
   // the wall clock, which may step, but a date that is too early only makes answers older.
   latest_ = std::max(latest_, now - delivery.waited);
   deliver(delivery, latest_);
+  small_trains_ = delivery.bytes.size() < Inbox::kLargestTrain / 4 ? small_trains_ + 1 : 0;
+  if (small_trains_ == 0 && !one_train_) {
+    one_train_.emplace(Inbox::kLargestTrain, Touch::kNow);
+  }
   if (is_receiving() && admitted_ != queued_) {
     inside_.store({}, std::memory_order_relaxed);
     give_way(*receiving_);
@@ -329,7 +335,13 @@ void Loop::deliver(const Delivery& delivery, Time now) {
     shard.waited = delivery.waited;
   }
   machine_->anticipate(delivery.bytes, delivery.segment);
-  delivery.for_each([&, from = *delivery.from](Bytes datagram) { deliver(from, datagram, now); });
+  Bytes ahead = delivery.bytes;
+  delivery.for_each([&, from = *delivery.from](Bytes datagram) {
+    // The kernel copies a large train past the caches.
+    ahead = ahead.subspan(datagram.size());
+    prefetch_all(ahead.first(std::min({ahead.size(), delivery.segment, kMaxDatagram})));
+    deliver(from, datagram, now);
+  });
 }
 
 void Loop::deliver(NodeId from, Bytes datagram, Time now) {

@@ -157,6 +157,10 @@ class Loop : public Network {
   bool unfinished_ = false;
   /// The thread's lock, while it receives at a replica that takes updates.
   std::unique_lock<std::mutex>* receiving_ = nullptr;
+  /// Large trains are received one by one into the same memory, which then stays in the cache.
+  std::optional<Pages<std::uint8_t>> one_train_;
+  /// Since the last large one.
+  unsigned small_trains_ = 0;
   /// When it will next wake by itself.
   Time due_ = kLongAgo;
   /// The latest time that the thread has given the machine.

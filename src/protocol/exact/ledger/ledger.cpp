@@ -66,14 +66,8 @@ Totals& Ledger::totals_of(std::uint32_t variable) {
 }
 
 void Ledger::anticipate(Bytes train, std::size_t segment) const {
-  for (std::size_t at = 0; at < train.size(); at += segment) {
-    Bytes rest = train.subspan(at, std::min(segment, train.size() - at));
-    while (const std::optional<Frame> frame = Frame::open(rest)) {
-      rest = rest.subspan(frame->bytes().size());
-      const std::size_t publisher = std::min<std::size_t>(index_of(frame->sender()), heard_.size() - 1);
-      streams.prefetch(publisher);
-      __builtin_prefetch(&heard_[publisher], 1);
-    }
+  for (std::size_t at = 0; at + kHeaderBytes <= train.size(); at += segment) {
+    anticipate(Frame(train.subspan(at)).sender());
   }
 }
 

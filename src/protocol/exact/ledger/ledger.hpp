@@ -38,6 +38,11 @@ class Ledger {
 
   /// Starts fetching into the cache what the updates of a train will touch. Nothing in it need be valid.
   void anticipate(Bytes train, std::size_t segment) const;
+  void anticipate(NodeId sender) const {
+    const std::size_t publisher = std::min<std::size_t>(index_of(sender), heard_.size() - 1);
+    streams.prefetch(publisher);
+    __builtin_prefetch(&heard_[publisher], 1);
+  }
   /// Applies the update if it is next in its stream, holds it if it is early, and drops it if it is old.
   /// A repaired update came at least `late` after its multicast did.
   void accept(const Update& update, Time now, Duration late = {});

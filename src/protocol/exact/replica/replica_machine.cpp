@@ -157,7 +157,16 @@ void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
 }
 
 void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
-  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+  for (std::optional<Frame> frame = Frame::open(datagram); frame && subscriber_;) {
+    const Bytes first = frame->bytes();
+    frame = Frame::open(datagram.subspan(first.size()));
+    if (frame) {
+      subscriber_->follower().ledger.anticipate(frame->sender());
+      receive_frame(from, first, now);
+      datagram = datagram.subspan(first.size());
+    }
+  }
+  receive_frame(from, datagram, now);
 }
 
 void ReplicaMachine::receive_frame(NodeId from, Bytes datagram, Time now) {

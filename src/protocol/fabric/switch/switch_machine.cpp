@@ -104,6 +104,7 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
   if (frame && frame->kind() == Kind::kHello) {
     context_->with<Hello>(*frame, [&](const Hello& hello) {
       const std::size_t trunk_bytes = paths_.on_hello(from, hello.route_bytes, now, hello.subscription.takes_data());
+      fills_trunks_ = fills_trunks_ || (role_of(from) == Role::kReplica && trunk_bytes > 0);
       multicast_.subscribe(from, hello, trunk_bytes, now);
       if (relay_) {
         relay_->answer(from, hello, now);
@@ -142,15 +143,44 @@ bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
   return true;
 }
 
+/// Each sender's frames keep their order, so that none has to wait for its turn at a subscriber.
+void SwitchMachine::fill_trunks() {
+  constexpr std::ptrdiff_t kMostPassed = 24;
+  const std::size_t full = context_->cluster.tuning.datagram_bytes;
+  std::size_t room = full;
+  for (auto next = arrivals_.begin(); next != arrivals_.end(); room -= std::min<std::size_t>(room, next++->size)) {
+    // The last frame of a datagram is the largest that fits.
+    const auto end = next + std::min(kMostPassed, arrivals_.end() - next);
+    auto best = end;
+    for (auto other = next; other != end && room < full; ++other) {
+      if (other->size <= room && (best == end || other->size > best->size) &&
+          std::ranges::find(next, other, other->from, &Arrival::from) == other) {
+        best = other;
+      }
+    }
+    if (best == end) {
+      room = next->size <= room ? room : full;
+    } else if (2 * std::size_t{best->size} > room || next->size > room) {
+      std::rotate(next, best, best + 1);
+    }
+  }
+}
+
 void SwitchMachine::stamp_batch(Slots& slots, Time now) {
   // Nobody would learn the stamp of an update that nobody takes.
   std::erase_if(arrivals_, [this](const Arrival& arrival) {
     const Frame frame(Bytes(arrived_).subspan(arrival.at));
     return frame.kind() == Kind::kUpdate && !multicast_.wanted().takes(group_of(context_->layout, frame.topic()));
   });
-  // Frames of like size share a train. Sorting them before they are stamped keeps the sequence in order on the wire.
-  std::ranges::sort(
-      arrivals_, [](const Arrival& a, const Arrival& b) { return std::pair(b.size, a.at) < std::pair(a.size, b.at); });
+  // Putting them in order before they are stamped keeps the sequence in order on the wire.
+  if (fills_trunks_) {
+    fill_trunks();
+  } else {
+    // Frames of like size share a train.
+    std::ranges::sort(arrivals_, [](const Arrival& a, const Arrival& b) {
+      return std::pair(b.size, a.at) < std::pair(a.size, b.at);
+    });
+  }
   for (const Arrival& arrival : arrivals_) {
     if (!stamp(slots, arrival, now)) {
       misses_.push_back(arrival);

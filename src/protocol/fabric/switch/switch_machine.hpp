@@ -41,6 +41,8 @@ class SwitchMachine final : public Machine {
   void control(NodeId from, Bytes datagram, Time now);
   /// False if the topic has no register.
   bool stamp(Slots& slots, const Arrival& arrival, Time now);
+  /// Puts the arrivals in an order in which they nearly fill each datagram.
+  void fill_trunks();
   void stamp_batch(Slots& slots, Time now);
   void serve_misses(Slots& slots, Time now);
   void send_echoes();
@@ -60,6 +62,8 @@ class SwitchMachine final : public Machine {
 
   Buffer arrived_;
   /// The frames that are to be stamped, and those that keep their stamps.
+  /// Some replica has taken updates in trunks.
+  bool fills_trunks_ = false;
   std::vector<Arrival> arrivals_;
   std::vector<Arrival> imported_;
   std::vector<Departure> departures_;
