@@ -66,6 +66,21 @@ TEST_P(TakerRules, AHeavyStreamIsSummedOnlyAsFarAsTwoDisksHaveIt) {
   sim.finish();
 }
 
+/// The others' heartbeats come after it, and are saved.
+TEST_P(TakerRules, AnUnsavedUpdateIsPassedOverInTheRing) {
+  Plan plan = small_plan(3);
+  plan.seed = GetParam();
+  Script sim(plan);
+  sim.run_for(200ms);
+  const Fabric::RuleId unsaved = sim.fabric.drop(counts() & to({kW1, kW2}));
+  sim.publish(kR1);
+  sim.run_for(250ms);
+  EXPECT_EQ(sim.total(kR0), Counts{});
+  sim.fabric.lift(unsaved);
+  EXPECT_TRUE(sim.run_until([&] { return sim.total(kR0) == kCounts; }, 500ms));
+  sim.finish();
+}
+
 /// Witness 0 has an update on disk and then loses it. A paused taker gets its receipt and its successor's in one turn.
 TEST_P(TakerRules, AnUnreadReceiptGoesWithTheLifeOfItsWitness) {
   Plan plan = small_plan(2);

@@ -2,6 +2,7 @@
 
 #include "protocol/exact/sums/timing.hpp"
 #include "protocol/machine/load.hpp"
+#include "runtime/os/real_time_heap.hpp"
 #include "runtime/os/real_time_turns.hpp"
 
 namespace tallycast {
@@ -15,6 +16,8 @@ constexpr std::uint64_t kHeavyAtWitness = 20'000;
 
 void WitnessLoop::run(const std::stop_token& stop) {
   Machine& machine = work().machine();
+  // The C library's heap grows a page at a time, and each step waits for any thread that is filling fresh memory.
+  const real_time_heap::Membership heap;
   RealTimeTurns turns;
   Load load(kHeavyAtWitness);
   while (!stop.stop_requested()) {

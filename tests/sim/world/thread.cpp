@@ -87,10 +87,8 @@ void Thread::deliver(const Packet& packet) {
     if (!dozing_ || kind == Kind::kRates) {
       wake(lane == Lane::kFast ? world_->now() : next_look(world_->now(), behind_until()));
     }
-  } else if (dozing_ && lane_ == Lane::kFast && can_wait(kind)) {
+  } else if (dozing_ && (lane_ == Lane::kFast ? can_wait(kind) : other_ == nullptr && role_of(node_) == Role::kReplica)) {
     box.packets.emplace_back(packet, local_now());
-  } else if (dozing_ && lane_ == Lane::kExact && other_ == nullptr && role_of(node_) == Role::kReplica) {
-    box.packets.emplace_back(packet, std::nullopt);
   } else {
     box.packets.emplace_back(packet, kind == Kind::kFastWelcome ? std::optional(local_now()) : std::nullopt);
     wake(world_->now());

@@ -40,7 +40,10 @@ TEST(EntryQueue, GivesEachEntryOnceFromThePartOfItsKey) {
         entries.counts[index] = 1 + random.below(1000);
         balance += (entries.keys[index] + std::uint64_t{1}) * entries.counts[index];
       }
-      queue.push(entries, empty);
+      queue.push(entries);
+      while (const std::optional<std::size_t> part = queue.full_part()) {
+        empty(*part);
+      }
     }
     for (std::size_t part = 0; part < queue.parts(); ++part) {
       empty(part);
