@@ -282,7 +282,8 @@ bool Loop::receive(Queue queue, Time& limit) {
       began = now;
       is_late ? deliver_late(delivery, now) : deliver(delivery, now);
     };
-    const bool is_full = receiver_.receive(queue, take, small_trains_ < kFewSmallTrains && one_train_ ? one_train_->all() : std::span<std::uint8_t>());
+    const bool is_full = receiver_.receive(
+        queue, take, small_trains_ < kFewSmallTrains && one_train_ ? one_train_->all() : std::span<std::uint8_t>());
     if (began == kNever && !is_full) {
       return false;
     }

@@ -87,7 +87,8 @@ void Thread::deliver(const Packet& packet) {
     if (!dozing_ || kind == Kind::kRates) {
       wake(lane == Lane::kFast ? world_->now() : next_look(world_->now(), behind_until()));
     }
-  } else if (dozing_ && (lane_ == Lane::kFast ? can_wait(kind) : other_ == nullptr && role_of(node_) == Role::kReplica)) {
+  } else if (dozing_ &&
+             (lane_ == Lane::kFast ? can_wait(kind) : other_ == nullptr && role_of(node_) == Role::kReplica)) {
     box.packets.emplace_back(packet, local_now());
   } else {
     box.packets.emplace_back(packet, kind == Kind::kFastWelcome ? std::optional(local_now()) : std::nullopt);

@@ -17,7 +17,9 @@ constexpr std::int64_t kFewOwed = 3;
 
 Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
 
-std::uint64_t summable(const Stream& stream) { return std::min(stream.through, std::max(stream.saved, stream.released)); }
+std::uint64_t summable(const Stream& stream) {
+  return std::min(stream.through, std::max(stream.saved, stream.released));
+}
 
 /// Whether an update belongs to a call of several that is next in turn.
 bool is_in_turn(const Stream& stream, std::uint64_t number, Bytes frame) {
@@ -274,7 +276,7 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
   }
   listener_->on_applied(stream, update, now);
   if (header.rest() == 0 && stream.summed < summable(stream)) {
-    sums_in_turns && header.id.number > stream.saved ? make_due(stream) : sum(stream, now);
+    sums_in_turns&& header.id.number > stream.saved ? make_due(stream) : sum(stream, now);
   }
 }
 

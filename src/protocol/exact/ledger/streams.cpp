@@ -46,8 +46,8 @@ TALLYCAST_CLONES std::uint64_t measure_lead(const Progress& receipt, std::span<c
 
 }  // namespace
 
-Streams::Streams(std::uint64_t start, std::size_t publishers) :
-      start_(start),
+Streams::Streams(std::uint64_t start, std::size_t publishers)
+    : start_(start),
       page_(publishers < kManyPublishers ? sizeof(Stream) : kBytesForManyStreams, Touch::kNow),
       lives_(kMaxReplicas) {
   grow(publishers);
@@ -160,7 +160,8 @@ Stream* Streams::orphaned(std::uint64_t excess) const {
   return nullptr;
 }
 
-std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*>* behind, bool all, Target target) const {
+std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*>* behind, bool all,
+                                    Target target) const {
   if (receipt.width != 1 && receipt.width != 2) {
     return std::nullopt;
   }

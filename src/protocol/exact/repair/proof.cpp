@@ -56,7 +56,8 @@ void Proof::on_applied(Stream& stream, const Update& update, Time now) {
 
 const Proof::Dating& Proof::dating_of(const Stamp& stamp, Time now) {
   if (stamp.time_us != dating_.time_us || stamp.epoch != dating_.epoch || now != dating_.now) {
-    dating_ = {stamp.epoch, stamp.time_us, now, std::min(now, link_->earliest(stamp.epoch, stamp.time_us).value_or(now))};
+    dating_ = {stamp.epoch, stamp.time_us, now,
+               std::min(now, link_->earliest(stamp.epoch, stamp.time_us).value_or(now))};
     if (link_->knows(stamp.epoch)) {
       dating_.due = now - link_->since(stamp, now);
     }

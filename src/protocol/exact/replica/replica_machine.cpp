@@ -146,8 +146,7 @@ bool ReplicaMachine::dozes() const {
            publisher_.can_doze() && !link_.suspects();
   }
   const bool is_alert = link_.uses_leaf() || link_.suspects() || !subscriber_->follower().ledger.lagging.empty();
-  return load_.is_heavy() && subscriber_->caught_up() && publisher_.can_doze() &&
-         (!is_alert || is_host_full_);
+  return load_.is_heavy() && subscriber_->caught_up() && publisher_.can_doze() && (!is_alert || is_host_full_);
 }
 
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
