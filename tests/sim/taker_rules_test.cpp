@@ -53,6 +53,19 @@ TEST_P(TakerRules, TimedTurnsEndForAGapAndThenBeginAgain) {
   sim.finish();
 }
 
+TEST_P(TakerRules, ATakerWhoseTicksAreLateTakesOneTurnInEach) {
+  Script sim(heavy_plan());
+  sim.hosts.process(kR0).pause(true);
+  sim.run_for(14ms);
+  sim.hosts.process(kR0).pause(false);
+  sim.run_for(30ms);
+  const Metrics before = sim.metrics(kR0);
+  sim.run_for(100ms);
+  EXPECT_LE(sim.metrics(kR0).turns - before.turns, 12U);
+  EXPECT_GE(sim.metrics(kR0).updates_applied - before.updates_applied, 9U * kPublishersOfHeavyStream);
+  sim.finish();
+}
+
 TEST_P(TakerRules, AHeavyStreamIsSummedOnlyAsFarAsTwoDisksHaveIt) {
   Script sim(heavy_plan());
   sim.stall(kW1, 80ms);

@@ -1,6 +1,7 @@
 #include "protocol/exact/repair/proof.hpp"
 
 #include <algorithm>
+#include <memory>
 #include <ranges>
 #include <utility>
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMostClaims = 16;
 constexpr std::size_t kFewWaiting = 4096;
+constexpr std::size_t kWaitingAhead = 8;
 
 Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
 
@@ -67,6 +69,7 @@ const Proof::Dating& Proof::dating_of(const Stamp& stamp, Time now) {
 
 void Proof::note_waiting(const Place& place, Time stamped) {
   waiting_.push_back({place, ++noted_});
+  __builtin_prefetch(std::to_address(waiting_.end()) + kWaitingAhead, 1);
   while (!oldest_.empty() && oldest_.back().stamped >= stamped) {
     oldest_.pop_back();
   }
@@ -189,7 +192,7 @@ void Proof::advance(Time now) {
     compacted_size_ = waiting_.size();
   }
   for (auto* const named : {&returned_, &drained_}) {
-    std::erase_if(*named, [](const auto& one) { return one.second.is_summed(); });
+    absl::erase_if(*named, [](const auto& one) { return one.second.is_summed(); });
   }
 }
 

@@ -1,9 +1,10 @@
 // Which of a ledger's updates are saved, and how current its totals are.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -106,9 +107,9 @@ class Proof {
   std::size_t compacted_size_ = 0;
   /// These three are by publisher. One that was silent, or held counts back, is named until the totals have the
   /// update that ended it.
-  std::map<std::uint16_t, Place> returned_;
-  std::map<std::uint16_t, Place> drained_;
-  std::map<std::uint16_t, Undated> undated_;
+  absl::flat_hash_map<std::uint16_t, Place> returned_;
+  absl::flat_hash_map<std::uint16_t, Place> drained_;
+  absl::flat_hash_map<std::uint16_t, Undated> undated_;
 };
 
 }  // namespace tallycast
