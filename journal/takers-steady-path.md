@@ -2,41 +2,66 @@
 
 ## The problem
 
-`box-400` asks for 16 million deliveries a second, and release 0.10.0 carried 1.3 to 2.1. These are single runs of 8 s on 32 quiet EPYC cores, with `perf` on 40 replicas.
+`box-400` asks for 16 million deliveries a second, and release 0.11.0 carried 2.1 to 2.2. A taker's first thread spent 1,200 to 1,400 µs on a tick of 400 deliveries.
+On 32 cores, each of 400 replicas has 800 µs for everything, its share of the switches and witnesses included.
 
-| takers among 400 replicas | deliveries a second | fresh | cores | a taker's tick, µs |
-| --- | --- | --- | --- | --- |
-| 120 | 4.5 of 4.8 million | 0.59 | 29.9 | 1,520 |
-| 160 | 4.7 of 6.4 | 0.13 | 31.5 | 1,280 |
-| 400 | 1.3 and 2.1 of 16 | 0.003 | Full | |
+Unless it says otherwise, each figure here is from one profiled run of a clang build, on a shared machine with 32 EPYC cores whose other work was frozen. Its speed differed by a third between runs, so compare functions within a run.
 
-A replica that only publishes took 165 µs a tick, which is 6.6 cores for 400. Witnesses and meters took 3, and the switches 3.9 for 120 to 160 takers.
-In the first thread of a taker, switching between threads had the most samples. No other function had over a thirteenth. A fifth of all samples lay in the main thread, which starts the node and makes its reads. They were not divided further.
+RESULTS
 
-## What was built, and is not in the product
+## What each change gained
 
-[The patch](takers-steady-path.patch) has it, against commit b4be2a32.
+These are µs in a taker's tick, by the functions that each change touches.
 
-| change | expected gain |
-| --- | --- |
-| The merge's queue has up to 64 parts, by key. | A read adds one part of at most 32,768 entries. Followed keys and the turns for batches are deleted. [Bins](cold-caches.md#bins-by-key-range) lost 5 to 20% before, where few keys were read. |
-| Only each witness's last receipt of a turn is read, and the updates that it saves are fetched ahead. | Half of the receipts, and no wait for memory at each merge. |
-| A taker gets trunks. | One train for a batch at the switch, and less padding. |
-| Above 3,200 updates a second, a taker has two timed turns in a tick. | In the simulator, with 40 publishers, at most 110 turns in 50 ticks, against 1,046. |
+| change | before | after | why |
+| --- | --- | --- | --- |
+| Two timed turns in a tick, trunks, and only each witness's last receipt | 1,430 to 1,470 for the replica | 1,020 | Waking with cold caches was the largest cost. These three were not timed apart. |
+| Saved updates are summed in the order of the ring | 90 | 30 to 35 | Each sum walked back through its stream's slots, and then waited for the frame. Now one cursor goes forward, and fetches ahead. |
+| Receipts keep their memory, and streams share a huge page | 55 | 30 | A node wakes with nothing in the TLB. |
+| No flag around each call of an observer | 5.5 | 1.8 | A taker's fast thread calls none. |
+| The queue's loop takes two halves of a block in turn | 68 | 37 to 43 | Neighbouring keys share a part, so each waited for the other's store. |
+| Adding a part fetches 128 items ahead | 65 | 44 to 60 | By itself, 2.6 ns an entry fell to 1.6. |
+| One copy of a train for a sender's ports | 79 | 59 | This is sending and receiving four trains, by themselves. In a backlog, clearing fresh pages had taken the switch 86 to 117, and now takes 21. |
+| Large trains are received into one buffer | 59 | 53 | The kernel copies a train past the caches, unless they hold its place already. |
+| Filling trunks in each sender's order | 160 datagrams a tick | 146 | A batch now seldom needs a second train. No update of a tick overtakes another any more, which had sent it through the map of early updates. |
+| One turn in a tick on a full host, and readers who take a turn | | | Not timed apart. With 280 takers on 28.7 cores, 0.995 of the reads were fresh. |
 
-**No gain in processor time has been shown yet.** The only real runs had 8 takers of 400 updates a tick on three cores, beside a full build and its tests. A taker took 0.160 to 0.167 cores before and 0.157 to 0.184 after, and the fresh share ran from 0.06 to 0.96 and from 0.15 to 0.86.
-The cores were full, and with 16 replicas each one also meters, so those runs say nothing. Each change still has to be timed by itself on quiet cores.
+A [first try at shared pages](light-stream.md) lost, because eight threads looked up and counted the pages of one file. Here each sender has its own pipe, and `tee` passes on references with no lookup.
 
-## What failed
+## The queue's loop
 
-- Built by GCC 12 for release, it crashed in all six [runs](runs/figures-0.11.0.md), in `Ledger::anticipate`. The clang builds did not. A guess, not tested: that loop declares `frame` in its condition and reads it in its step, and GCC may end its life between the two.
+These are ns an entry, less decoding, for twelve sets of totals that take turns on one core.
 
-- A nap first put off the link's timers too. A dead leaf was noticed later, and two fault tests failed: one replica needed a snapshot, and others were stale.
-- Keeping those timers, and ending a nap before answers go stale, was not enough. Frames are dated by the turn that reads them, so silence seems to begin up to 5.5 ms late. A taker behind a leaf therefore naps only on a full host.
-  Without a leaf, a dead switch is still noticed up to 5.5 ms later. Dating frames by the kernel's stamp would mend both.
+| | queueing | adding |
+| --- | --- | --- |
+| 31 parts, and a test for a full part at each entry | 2.4 | 2.6 |
+| The same with no test, and all of a part's totals fetched first | 2.3 | 3.8 |
+| Fetching once for a block, and not for each entry | 3.2 | 1.6 |
+| Ranks from `vpconflictd` | 2.3 | |
+| **Two halves of a block in turn** | 2.0 | 1.6 |
+| 8 parts, by `vpcompressq` | 2.1 | 1.6 |
+| 4 parts, by `vpcompressq` | 1.1 | 1.6 |
+
+The last is quickest here. But its parts take 2 MiB of a cache that 16 threads share, a read could wait half a millisecond, and it needs a twin without AVX-512. It was not tried at full size.
+
+## What is left
+
+With 280 takers the first thread took 592 µs: 141 to decode, queue and add, 52 to decrypt, 109 in the kernel, and the rest in some sixty functions of under 22 each.
+The fast thread took 142, readers 38, and the switches 99. While floods run, real-time threads leave the 400 first threads about 16 cores, which is 400 µs each.
+
+Past saturation a taker reads its acknowledgments late, so its credit shrinks and it sends full frames. That keeps most entries flowing, but a delivery then has three ticks in it, and deliveries fall to a third at once.
+Half of the cores cannot carry 0.4 of the deliveries, since the fast lane, the switches and the witnesses take about 14 by themselves.
 
 ## Not built
 
-- Merging in the ring's order, and calling observers once for a train. In the profile, keeping, finding and proving updates took about a tenth of a taker's tick.
-- Publishing from the fast thread. The link's clocks would have to serve two threads.
-- `Retained::find` still walks a stream's unsaved updates, and each turn's look at freshness reads one time for each publisher.
+- **Publishing from the fast thread.** Making and sending its own tick took the first thread about 30 µs, and a second train for the digest would cost 12. Late acknowledgments are also all that slows the publishers when takers fall behind.
+  Without them the sockets would overflow, and repair costs more than taking. It would still delete a way of threading, and keep a heavy tick's sort from holding up readers.
+- **Receiving into the ring.** Nearly every update comes a turn before its receipt, so it is written and read once either way.
+- **Only its own block's digests.** The others' are a tenth of a taker's bytes, and over a third in a backlog. Without them, 32 audiences would each need a train of their own.
+
+## Wrong guesses
+
+- The first version crashed when built by GCC 12, in a loop that declared a variable in its condition and read it in its step. That loop is gone.
+- Walking a trunk's frames to fetch their streams ahead cost 18 µs. It was thought that a train is in the cache just after it is received.
+- Ignoring receipts in a backlog was meant to save work. It left the summing to each update's own header, which walked the stream's unsaved slots.
+- A nap first put off the link's timers too, and frames were dated by the turn that read them. A dead leaf was then noticed later, and two fault tests failed.

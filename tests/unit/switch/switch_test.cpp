@@ -154,6 +154,11 @@ TEST_F(Switch, APublisherHearsOnlyTheAcknowledgmentsOfItsBlock) {
 
 TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
   subscribe(1, Interest::kDigestsOnly);
+  subscribe(2, Interest::kDigestsOnly, {}, OwnTopicSet{}.set(own_index(rollup_topic(false, 3))));
+  // They wait only while pages are leaving.
+  machine.receive(kWitness, server.sign(Kind::kRollup, Buffer(16), rollup_topic(false, 3)), now);
+  ASSERT_EQ(deliveries().count({2, Kind::kRollup}), 1U);
+  const std::uint64_t before = metrics.trains_sent;
   const Time first = now;
   for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
     const NodeId witness = rig::witness(index);
@@ -161,7 +166,7 @@ TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
     EXPECT_EQ(machine.poll(now), first + Batches(self.context).patience());
   }
   EXPECT_EQ(deliveries().count({1, Kind::kDigest}), kWitnesses);
-  EXPECT_EQ(metrics.trains_sent, 1U);
+  EXPECT_EQ(metrics.trains_sent, before + 1);
 }
 
 TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
