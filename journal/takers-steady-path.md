@@ -7,8 +7,6 @@ On 32 cores, each of 400 replicas has 800 µs for everything, its share of the s
 
 Unless it says otherwise, each figure here is from one profiled run of a clang build, on a shared machine with 32 EPYC cores whose other work was frozen. Its speed differed by a third between runs, so compare functions within a run.
 
-RESULTS
-
 ## What each change gained
 
 These are µs in a taker's tick, by the functions that each change touches.
