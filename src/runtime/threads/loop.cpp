@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMostLoopReceiving = 6ms;
 /// Callers who keep coming must not starve the timers either.
 constexpr Duration kMostGivingWay = 20ms;
+constexpr unsigned kFewSmallTrains = 4;
 constexpr Duration kStaleLook = 1ms;
 constexpr Duration kFreshLook = 100us;
 
@@ -91,16 +92,48 @@ void Loop::give_way(std::unique_lock<std::mutex>& held) const {
 
 void Loop::call_out(const std::function<void()>& work) {
   const auto held = lock();
+  call_inside(work);
+}
+
+void Loop::call_inside(const std::function<void()>& work) {
   const absl::Cleanup restore = [this, before = inside_.exchange(std::this_thread::get_id())] { inside_ = before; };
   work();
 }
 
-Time Loop::take_turn() {
+bool Loop::merges() const {
+  return fast_ != nullptr && !fast_->publishes() && role_of(work_->contexts().front().self) == Role::kReplica;
+}
+
+bool Loop::stand_in() {
+  if (is_receiving()) {
+    return false;
+  }
+  Time due = kLongAgo;
+  call_inside([&] {
+    has_memory_for([&] {
+      Time limit = Clock::now();
+      if (!receive(Queue::kUrgent, limit)) {
+        due = machine_->poll(latest_ = Clock::now());
+      }
+    });
+  });
+  flush();
+  if (due < due_ || !machine_->dozes()) {
+    wake();
+  }
+  return true;
+}
+
+Time Loop::take_turn(std::unique_lock<std::mutex>& held) {
   if (work_->is_frozen()) {
     work_->before_poll();
     return kNever;
   }
-  receive();
+  {
+    receiving_ = merges() ? &held : nullptr;
+    const absl::Cleanup end = [this] { receiving_ = nullptr; };
+    receive();
+  }
   work_->before_poll();
   ++metrics().turns;
   return machine_->poll(latest_ = Clock::now());
@@ -114,17 +147,21 @@ void Loop::run(const std::stop_token& stop) {
     }
     inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     Time due = kLongAgo;
-    has_memory_for([&] { due = take_turn(); });
+    has_memory_for([&] { due = take_turn(held); });
     inside_.store({}, std::memory_order_relaxed);
     flush();
     is_dozing_.store(machine_->dozes(), std::memory_order_relaxed);
     Wakers wakers;
     if (!work_->is_frozen()) {
-      wakers.set(raw(Queue::kUrgent));
+      wakers.set(raw(Queue::kUrgent), unfinished_ || !work_->naps());
       wakers.set(raw(Queue::kReplies), !listened_until_ && (!is_dozing() || awaited_reads_ > 0));
     }
     const bool unfinished = unfinished_;
     const bool is_at_leisure = due <= latest_ + kAtLeisure;
+    due_ = due;
+    if (unfinished || is_at_leisure) {
+      give_way(held);
+    }
     held.unlock();
     if (unfinished) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
@@ -241,8 +278,12 @@ void Loop::end_receiving(bool unfinished) {
 bool Loop::receive(Queue queue, Time& limit) {
   while (true) {
     Time began = kNever;
-    const bool is_full =
-        receiver_.receive(queue, [&](const Delivery& delivery, Time now) { deliver(delivery, began = now); });
+    const auto take = [&, is_late = merges()](const Delivery& delivery, Time now) {
+      began = now;
+      is_late ? deliver_late(delivery, now) : deliver(delivery, now);
+    };
+    const bool is_full = receiver_.receive(
+        queue, take, small_trains_ < kFewSmallTrains && one_train_ ? one_train_->all() : std::span<std::uint8_t>());
     if (began == kNever && !is_full) {
       return false;
     }
@@ -254,6 +295,22 @@ bool Loop::receive(Queue queue, Time& limit) {
     if (!more || done >= limit) {
       return more;
     }
+  }
+}
+
+void Loop::deliver_late(const Delivery& delivery, Time now) {
+  // A nap must not pass for a delay on the path, or hide how long a switch has been silent. The wait is measured on
+  // the wall clock, which may step, but a date that is too early only makes answers older.
+  latest_ = std::max(latest_, now - delivery.waited);
+  deliver(delivery, latest_);
+  small_trains_ = delivery.bytes.size() < Inbox::kLargestTrain / 4 ? small_trains_ + 1 : 0;
+  if (small_trains_ == 0 && !one_train_) {
+    one_train_.emplace(Inbox::kLargestTrain, Touch::kNow);
+  }
+  if (is_receiving() && admitted_ != queued_) {
+    inside_.store({}, std::memory_order_relaxed);
+    give_way(*receiving_);
+    inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   }
 }
 
@@ -275,7 +332,13 @@ void Loop::deliver(const Delivery& delivery, Time now) {
     shard.waited = delivery.waited;
   }
   machine_->anticipate(delivery.bytes, delivery.segment);
-  delivery.for_each([&, from = *delivery.from](Bytes datagram) { deliver(from, datagram, now); });
+  Bytes ahead = delivery.bytes;
+  delivery.for_each([&, from = *delivery.from](Bytes datagram) {
+    // The kernel copies a large train past the caches.
+    ahead = ahead.subspan(datagram.size());
+    prefetch_all(ahead.first(std::min({ahead.size(), delivery.segment, kMaxDatagram})));
+    deliver(from, datagram, now);
+  });
 }
 
 void Loop::deliver(NodeId from, Bytes datagram, Time now) {
