@@ -10,6 +10,8 @@ namespace {
 
 /// A longer read lets ticks pass between its parts.
 constexpr std::size_t kKeysReadAtOnce = 16'384;
+/// A reader waits this long for the end of a nap that has made the totals stale, and ends none that is shorter.
+constexpr Duration kWaitForTurn = std::chrono::microseconds(1500);
 /// Under the heaviest load, a rollup has all that was saved 2 s before.
 constexpr Duration kLongestWaitForRollup = std::chrono::milliseconds(2500);
 constexpr Duration kBetweenLooksAtRollup = std::chrono::milliseconds(2);
@@ -40,7 +42,7 @@ std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
     : Driver(cluster, Role::kReplica, id,
              id < cluster.replicas.size() && !takes_updates(cluster.replicas[id], options.topics)),
-      Audience(cluster.shards, [this] { wake(); }),
+      Audience(cluster.shards, fast().publishes(), [this] { wake(); }),
       ticks_(cluster.variables, fast(), loop(), *this),
       replica_(resume(cluster), fast().publishes() ? static_cast<Observer&>(relay_) : *this, options.topics,
                Clock::now()),
@@ -49,6 +51,8 @@ ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const Rep
   if (fast().publishes()) {
     ticks_.publish_to(replica_);
     replica_.connect([this] { wake(); }, [this] { fast().wake(); });
+  } else {
+    socket().time_arrivals();
   }
   if (totals_.takes_sums() && !options.topics && Segments(map().whole()).keys() >= kKeysOfLongRollups) {
     fast().passed().touch();
@@ -196,7 +200,7 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
     held.unlock();
     alone.lock();
     held.lock();
-    turned_.wait(held, [this] { return has_thawed_ || stopping_; });
+    turned_.wait(held, [this] { return (has_thawed_ && !loop().is_receiving()) || stopping_; });
     is_frozen_ = true;
   }
   const absl::Cleanup thaw = [&] {
@@ -222,8 +226,29 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
       loop().give_way(held);
     }
   }
-  const Time now = Clock::now();
-  return Reading(totals_.freshness(shards, bound, now), std::move(totals), now);
+  Time now = Clock::now();
+  Freshness freshness = totals_.freshness(shards, bound, now);
+  if (!is_long && refresh(held, freshness.age, bound, now)) {
+    if (!totals_.read_own(variable, keys, totals, shards)) {
+      return std::nullopt;
+    }
+    freshness = totals_.freshness(shards, bound, now = Clock::now());
+  }
+  return Reading(std::move(freshness), std::move(totals), now);
+}
+
+/// The reader has a core, which the first thread may lack. But only prompt observers may be called on its thread.
+bool ReplicaDriver::refresh(std::unique_lock<std::mutex>& held, std::optional<Duration> age, Duration bound, Time now) {
+  const Duration napped = now - turned_at_;
+  if (!age || *age <= bound || *age - napped > bound || napped < kWaitForTurn || !naps() || !may_wait(held) ||
+      is_frozen_) {
+    return false;
+  }
+  if (are_prompt() && loop().stand_in()) {
+    return true;
+  }
+  wake();
+  return turned_.wait_for(held, kWaitForTurn, [&] { return turned_at_ >= now; });
 }
 
 /// The thread that publishes moves the counts in parts, and signals between them. It makes no update meanwhile, which
@@ -406,7 +431,9 @@ void ReplicaDriver::on_turn(Time now) {
     abandon_calls();
   }
   Audience::on_turn(now);
-  if (!is_frozen_ && !std::exchange(has_thawed_, true)) {
+  if (!is_frozen_) {
+    has_thawed_ = true;
+    turned_at_ = now;
     turned_.notify_all();
   }
 }
