@@ -21,6 +21,8 @@ The judge is tested with spoilt runs in `tests/unit/bench/map_test.cpp`. In one,
 A delay alone had made some ticks 17 to 21 ms late, and the same delay outside the program had not. The test's `Impairer` has one lock, which the fast thread shared with the first thread, so a first thread that lost its core held up the tick.
 That lock now passes on the waiter's priority. No datagram's fate or time changed. This cause was read in the code, and not traced.
 
+The delay was later [made cheaper](world-at-full-load.md).
+
 ## What is left
 
 - A switch has neighbours at no distance, so it wakes once as a far datagram reaches its socket, and again when that is due. A replica wakes twice for a rise if it is nearer to its core than its next tick.

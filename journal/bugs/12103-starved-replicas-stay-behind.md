@@ -1,0 +1,19 @@
+# 12103. On a full host, own totals converge seconds after the load has ended
+
+Status: open
+
+## Found by
+
+Runs of `world` with under two cores idle, by a model.
+
+## How it shows
+
+Kind: time. Totals converged after 3 to 12 s (P3). In one run of 0.11.0 at half the load, one replica of 200 still had its first totals when the benchmark stopped waiting, which that counts as wrong totals.
+
+## Cause
+
+A first thread that gets no core overruns its queue of pages. It then fetches each old rollup of its chain from its neighbours, 3,000 to 4,500 pages each, and asks for a whole one only seconds later. The one replica was not traced.
+
+## Test
+
+None. `world` shows it on a machine that it fills.
