@@ -205,10 +205,12 @@ TEST_P(FleetRules, AStallWhileHellosAreFrequentCostsNoRealTime) {
   sim.hosts.kill(kR0);
   sim.hosts.start(kR0);
   sim.run_for(500ms);
-  wait = 18ms;
-  sim.run_for(60ms);
-  wait = 3ms;
-  sim.run_for(200ms);
+  for (int stall = 0; stall < 8; ++stall) {
+    wait = 18ms;
+    sim.run_for(60ms);
+    wait = 3ms;
+    sim.run_for(203ms);
+  }
   const auto& ticker = dynamic_cast<const Ticker&>(sim.hosts.replica(kR0).thread(Thread::Lane::kFast).machine());
   require(!ticker.gives_way(), "one stall was enough");
 }
