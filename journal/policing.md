@@ -23,7 +23,11 @@ A first draft began the reading at the first bin that was over the limit. That d
 ## The rule
 
 Every ingress passes the limit over the rate. The design also added the ingress's own growth since the report. That was left out: when a flood moves, its new ingress would count it twice until the next report, and pass half of the limit.
-With one share for all, a move changes nothing. The price is that growth passes for 20 to 30 ms, and so does each pulse of a flood that pauses.
+With one share for all, a move changes nothing. The price is that growth passes for 20 to 30 ms.
+
+**Pulses.** I first accepted that each pulse passes too. A tester then got 94% of a flood of any size through, with 20 ms on and 40 off, and the seeded test delivered up to 44 times the limit.
+Holding the last share for longer would have dropped harmless traffic after every flood. So a meter looks for three pulses in its bins, and only then reports their mean, until the next is 30 ms overdue. That delivers 0.8 to 1.2 times the limit from the fourth pulse on.
+Irregular pulses still pass. Stopping those needs a cap at each ingress, which would be a token bucket in the kernel.
 
 **TCP.** I expected random drops to suit it. But the loop has 25 ms of delay, so the first loss comes when the senders are a few percent over, and with 60 packets in a window nearly every sender loses one, and all halve together.
 These are 100 Reno-like senders with round trips of 10 to 80 ms, over 20 seeds of `policing_test.cpp`:

@@ -11,6 +11,16 @@ namespace {
 constexpr Duration kCaseShown = std::chrono::minutes(5);
 constexpr Duration kCaseCounted = 2 * ingest::DropTable::kLongestLife;
 
+/// A sentence, or none. The share may be null.
+std::vector<std::string> why_not_held(const act::DropPlan& plan, const police::Shares::Share* share) {
+  if (plan.terms && (share == nullptr || !share->is_loose)) {
+    return {};
+  }
+  return {fmt::format(
+      "{} is over the limit of '{}', but is not {}.", plan.prefix ? plan.prefix->to_string() : "The sum", plan.rule,
+      plan.terms ? "held to it, beside a far larger flood inside it" : "policed, because " + plan.refusal)};
+}
+
 }  // namespace
 
 void DropBook::set_rules(std::shared_ptr<const Configuration> configuration,
@@ -114,13 +124,8 @@ PoliceReport DropBook::report(Time now) const {
       shown.is_active = is_active;
       report.active += is_active ? 1 : 0;
     }
-    const police::Shares::Share* const share = shares_.find(subject);
-    if (is_over && one.plan && report.problems.empty() && (!one.plan->terms || (share != nullptr && share->is_loose))) {
-      report.problems.push_back(fmt::format("{} is over the limit of '{}', but is not {}.",
-                                            one.plan->prefix ? one.plan->prefix->to_string() : "The sum",
-                                            one.plan->rule,
-                                            one.plan->terms ? "held to it, beside a far larger flood inside it"
-                                                            : "policed, because " + one.plan->refusal));
+    if (is_over && one.plan && report.problems.empty()) {
+      report.problems = why_not_held(*one.plan, shares_.find(subject));
     }
   }
   if (over >= kMostPoliced * 9 / 10) {

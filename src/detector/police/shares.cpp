@@ -12,9 +12,10 @@ using namespace std::chrono_literals;
 constexpr Duration kSameBins = kRateBin / 2;
 /// A reading is a lower bound, so the highest meter counts, unless it has missed its turn.
 constexpr Duration kMeterOverdue = 22ms;
-/// Two subjects' readings may be of different moments. So the narrower one's excess is taken at its highest in the
-/// last one or two of these times, and with a margin for what is no news to a meter.
-constexpr Duration kExcessKept = 50ms;
+/// Two subjects' readings may be of different moments, or of pulses that one has yet to show. So the narrower one's
+/// excess is taken at its highest in the last one or two of these times, and with a margin for what is no news to a
+/// meter.
+constexpr Duration kExcessKept = 250ms;
 /// The same excess counts for this long after its readings have stopped, as they do while nodes take up new rules.
 constexpr Duration kExcessOutlasts = 2s;
 constexpr double kExcessMargin = 1.25;
@@ -84,6 +85,8 @@ void Shares::judge(Entry& entry) {
     entry.excess_since = at;
   }
   entry.excess[0] = highest(entry.excess[0], left * (1 - pass));
+  entry.last_excess = pass < 1 ? at : entry.last_excess;
+  entry.excess_until = entry.last_excess + (pass < 1 ? kExcessOutlasts : kExcessKept);
   share.offered.rate = offered;
   share.limit = entry.terms.limit;
   // The narrower ones' readings of the same bins may still be on their way, so a rise must be read twice.
@@ -102,7 +105,7 @@ Rate Shares::remainder(const Entry& outer, const Rate& offered, double margin, T
   Rate passed;
   for (const Subject inside : narrower->second) {
     const Entry& entry = entries_.at(inside);
-    if (entry.share.until + kExcessOutlasts <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
+    if (entry.excess_until <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
       continue;
     }
     excess = sum_of(excess, highest(entry.excess[0], entry.excess[1]));
@@ -143,8 +146,7 @@ void Shares::restate(FindTerms terms_of) {
 void Shares::expire(Time now) {
   absl::erase_if(entries_, [&](const auto& one) {
     const Entry& entry = one.second;
-    const bool has_excess = highest(entry.excess[0], entry.excess[1]) != Rate{};
-    if (now < entry.share.until + (has_excess ? kExcessOutlasts : 0s)) {
+    if (now < std::max(entry.share.until, entry.excess_until)) {
       return false;
     }
     link(one.first, entry.terms, false);

@@ -86,6 +86,9 @@ class Shares {
     /// The most that its limit has taken since `excess_since`, and in the time before.
     std::array<Rate, 2> excess{};
     Time excess_since;
+    /// The last reading that had any, and until when that counts.
+    Time last_excess;
+    Time excess_until;
     /// The rules no longer police it, and it is kept only for its excess.
     bool is_retired = false;
   };

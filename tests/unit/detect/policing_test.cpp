@@ -214,6 +214,21 @@ TEST_P(Policing, DropsNothingFrom50MsAfterAFloodHasStopped) {
   EXPECT_EQ(world.readings, readings);
 }
 
+TEST_P(Policing, HoldsAFloodInPulsesToItsLimitOnAverage) {
+  Policed world(GetParam());
+  const Duration period = 1ms * (35 + (world.random() % 100));
+  const Duration pulse = 1ms * (5 + (world.random() % 16));
+  const double times = any_multiple(world.random) * period / pulse;
+  world.sources[kVictim] = [=](Duration at, std::uint16_t) {
+    return at % period < pulse ? times * kHeldTo / Policed::kIngresses : 0;
+  };
+  world.run(10 * period);
+  EXPECT_NEAR(world.delivered(kVictim, 3 * period, 10 * period), 1, 0.2) << pulse / 1ms << " in " << period / 1ms;
+  world.sources[kVictim] = evenly(0.9);
+  world.run(500ms);
+  EXPECT_EQ(world.dropped(kVictim, (9 * period) + pulse + 250ms, (10 * period) + 500ms), 0);
+}
+
 TEST_P(Policing, FailsOpenWhenNoReportsCome) {
   Policed world(GetParam());
   world.sources[kVictim] = evenly(10);
@@ -283,6 +298,19 @@ TEST_P(Policing, AFloodOnOneKeyCostsTheOthersInItsSumNothing) {
     at += length;
   }
   EXPECT_EQ(world.dropped(kNextDoor, 0ms, at), 0);
+}
+
+TEST_P(Policing, PulsesThatGoRoundTheKeysCostTheOthersInTheirSumNothing) {
+  Policed world(GetParam(), with_policed_sum(2.5));
+  const Duration period = 1ms * (35 + (world.random() % 130));
+  world.sources[kNextDoor] = evenly(0.9);
+  for (const Key key : keys_from(0, 6)) {
+    world.sources[key] = [=](Duration at, std::uint16_t) {
+      return at / period == raw(key) && at % period < 15ms ? 10 * kHeldTo : 0;
+    };
+  }
+  world.run(9 * period);
+  EXPECT_EQ(world.dropped(kNextDoor, 0ms, 9 * period), 0);
 }
 
 TEST_P(Policing, HoldsACarpetToItsSumsLimitWithin50Ms) {

@@ -1,6 +1,7 @@
 #include "protocol/fast/meter/gauges.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace tallycast::rates {
 namespace {
@@ -16,6 +17,13 @@ constexpr std::int64_t kReadingEvery = 4;
 constexpr std::int64_t kGaugeLingers = 20;
 /// A rate has changed if it differs by this factor.
 constexpr double kChangeOfRate = 1.15;
+/// In bins: how far back pulses are sought, and how late the next may be. So pulses count up to 150 ms apart.
+constexpr std::int64_t kBinsOfPulses = 100;
+constexpr std::int64_t kPulseOverdue = 6;
+/// These two are shares of the fullest bin, and the third is a multiple of the limit.
+constexpr float kLeastPulse = 0.25F;
+constexpr float kMostInPause = 0.125F;
+constexpr double kLeastMeanOfPulses = 1.5;
 
 bool is_far_above(double one, double other) { return one > kChangeOfRate * other; }
 
@@ -49,18 +57,44 @@ void Gauges::open(Key key) {
   }
 }
 
+void Gauges::each_bin(Key key, std::int64_t end, std::int64_t bins, const auto& take) const {
+  const std::int64_t first = bins_.last_window(end) - bins;
+  const Cell* cell = nullptr;
+  for (std::int64_t bin = first; bin < first + bins; ++bin) {
+    cell = bin == first || bin % Cell::kWindows == 0 ? bins_.find(key, bin / Cell::kWindows) : cell;
+    take(bin - first, cell != nullptr ? cell->sums.at(bin % Cell::kWindows) : Amount{});
+  }
+}
+
 Rate Gauges::mean(Key key, std::int64_t end, std::int64_t bins) const {
   Amount sum;
-  const std::int64_t after = bins_.last_window(end);
-  for (std::int64_t bin = after - bins; bin < after;) {
-    const Cell* const cell = bins_.find(key, bin / Cell::kWindows);
-    const std::int64_t stop = std::min(after, ((bin / Cell::kWindows) + 1) * Cell::kWindows);
-    for (; cell != nullptr && bin < stop; ++bin) {
-      sum.add(cell->sums.at(bin % Cell::kWindows), 1);
-    }
-    bin = stop;
-  }
+  each_bin(key, end, bins, [&](std::int64_t, Amount amount) { sum.add(amount, 1); });
   return rate_of(sum, kBin * bins);
+}
+
+/// A short pulse is over before its reading has reached the ingresses. So once three have come, the next is expected.
+Rate Gauges::of_pulses(Key key, const RateLimit& limit, std::int64_t end) const {
+  const Scale scale = Scale::of(limit);
+  std::array<float, kBinsOfPulses> shares{};
+  each_bin(key, end, kBinsOfPulses, [&](std::int64_t nth, Amount amount) { shares.at(nth) = scale.share(amount); });
+  const float peak = std::ranges::max(shares);
+  // The last bins of the last three pauses, latest first.
+  std::array<std::int64_t, 3> pauses{};
+  std::size_t found = 0;
+  bool is_in_pulse = false;
+  for (std::int64_t bin = kBinsOfPulses - 1; bin > 0 && found < pauses.size(); --bin) {
+    is_in_pulse = is_in_pulse || shares.at(bin) > kLeastPulse * peak;
+    if (is_in_pulse && std::max(shares.at(bin), shares.at(bin - 1)) < kMostInPause * peak) {
+      pauses.at(found++) = bin;
+      is_in_pulse = false;
+    }
+  }
+  const std::int64_t both = pauses[0] - pauses[2];
+  if (found < pauses.size() || kBinsOfPulses - pauses[0] > (both / 2) + kPulseOverdue) {
+    return {};
+  }
+  const Rate rate = mean(key, end - kBinsOfPulses + pauses[0], both);
+  return exceeds(rate, limit.rate * kLeastMeanOfPulses) ? rate : Rate{};
 }
 
 /// A whole window evens out bursts. But it is slow to show a change, so then the last bins count if they go further.
@@ -84,7 +118,7 @@ void Gauges::read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, Present
        --left, gauges_.pop_front()) {
     Gauge gauge = gauges_.front();
     const auto [subject, limit, is_over] = find(gauge.key);
-    gauge.last_over = is_over || gauge.last_over == 0 ? turn.end_bin : gauge.last_over;
+    gauge.last_over = is_over || gauge.times > 1 || gauge.last_over == 0 ? turn.end_bin : gauge.last_over;
     if (limit == nullptr || std::abs(turn.end_bin - gauge.last_over) > kGaugeLingers) {
       keys_.erase(gauge.key);
       continue;
@@ -93,6 +127,7 @@ void Gauges::read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, Present
     if (is_over && turn.far_bins > 0) {
       rate = highest(rate, present(gauge.key, *limit, turn.end_bin - turn.far_bins));
     }
+    rate = highest(rate, of_pulses(gauge.key, *limit, turn.end_bin));
     const double times = std::max(share_of(rate, limit->rate), 1.0);
     const bool is_news = is_far_above(times, gauge.times) || is_far_above(gauge.times, times);
     // It is reported again in the next turn, which outlasts a loss. Otherwise all meters report the same turns.

@@ -58,10 +58,14 @@ class Gauges {
     std::int64_t last_over = 0;
   };
 
+  /// Calls `take` with the position and the traffic of each of so many bins before `end`.
+  void each_bin(Key key, std::int64_t end, std::int64_t bins, const auto& take) const;
   /// The mean of so many bins before `end`.
   [[nodiscard]] Rate mean(Key key, std::int64_t end, std::int64_t bins) const;
   /// Zero unless it is over the limit.
   [[nodiscard]] Rate present(Key key, const RateLimit& limit, std::int64_t end) const;
+  /// The mean of the last two periods of a flood that comes in pulses. Otherwise zero.
+  [[nodiscard]] Rate of_pulses(Key key, const RateLimit& limit, std::int64_t end) const;
 
   unsigned sector_bits_;
   Cells bins_;
