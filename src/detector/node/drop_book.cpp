@@ -24,7 +24,8 @@ std::vector<std::string> why_not_held(const act::DropPlan& plan, const police::S
 }  // namespace
 
 void DropBook::set_rules(std::shared_ptr<const Configuration> configuration,
-                         std::shared_ptr<const detect::RuleTable> rules) {
+                         std::shared_ptr<const detect::RuleTable> rules, std::set<ingest::Prefix> nodes) {
+  nodes_ = std::move(nodes);
   configuration_ = std::move(configuration);
   rules_ = std::move(rules);
   restate();
@@ -39,11 +40,10 @@ void DropBook::set_exempt(std::set<ingest::Prefix> exempt) {
 
 void DropBook::make_plan(Case& one) const {
   const bool is_ready = exempt_ && configuration_ && configuration_->table->is_confirmed();
-  one.plan =
-      is_ready
-          ? act::DropPlanner{&configuration_->rules.policy, configuration_->table.get(), rules_.get(), &*exempt_}.plan(
-                one.subject)
-          : std::nullopt;
+  one.plan = is_ready ? act::DropPlanner{&configuration_->rules.policy, configuration_->table.get(), rules_.get(),
+                                         &*exempt_, &nodes_}
+                            .plan(one.subject)
+                      : std::nullopt;
 }
 
 void DropBook::restate() {

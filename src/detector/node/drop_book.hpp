@@ -15,7 +15,8 @@ namespace tallycast::service {
 /// It has no I/O and no clock. It polices nothing until it has both rules and exemptions.
 class DropBook {
  public:
-  void set_rules(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const detect::RuleTable> rules);
+  void set_rules(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const detect::RuleTable> rules,
+                 std::set<ingest::Prefix> nodes);
   void set_exempt(std::set<ingest::Prefix> exempt);
   [[nodiscard]] bool has_exempt() const { return exempt_.has_value(); }
   void take(std::uint16_t meter, const PresentRates& present, Time now);
@@ -51,6 +52,7 @@ class DropBook {
   std::shared_ptr<const Configuration> configuration_;
   std::shared_ptr<const detect::RuleTable> rules_;
   std::optional<std::set<ingest::Prefix>> exempt_;
+  std::set<ingest::Prefix> nodes_;
   police::Shares shares_;
   absl::flat_hash_map<Subject, Case> cases_;
   std::uint32_t last_id_ = 0;

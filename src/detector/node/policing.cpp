@@ -7,7 +7,9 @@
 #include <condition_variable>
 
 #include "detector/bans/order_store.hpp"
+#include "protocol/base/node_lists.hpp"
 #include "runtime/api/control_register.hpp"
+#include "runtime/config/host_port.hpp"
 #include "runtime/os/scheduling.hpp"
 #include "runtime/os/thread.hpp"
 
@@ -21,6 +23,21 @@ constexpr int kPartForTables = 4;
 constexpr Duration kOrdersReadEvery = std::chrono::milliseconds(500);
 constexpr Duration kDropsCountedEvery = std::chrono::milliseconds(200);
 
+std::set<ingest::Prefix> addresses_of(const Cluster& cluster) {
+  std::set<ingest::Prefix> addresses;
+  for (const Role role : kAllRoles) {
+    for (const NodeSpec& node : cluster.nodes(role)) {
+      std::string cause;
+      const std::string host = HostPort::split(node.address).value_or(HostPort{}).host;
+      if (const std::optional<ingest::Prefix> address = ingest::Prefix::try_parse(host, cause);
+          address && !node.retired) {
+        addresses.insert(*address);
+      }
+    }
+  }
+  return addresses;
+}
+
 }  // namespace
 
 Policing::Policing(Replica& replica, Inputs& inputs)
@@ -29,7 +46,8 @@ Policing::Policing(Replica& replica, Inputs& inputs)
       readings_(kMostReadingsWaiting),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {}
 
-void Policing::use(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const detect::RuleTable> rules) {
+void Policing::use(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const detect::RuleTable> rules,
+                   const Cluster& cluster) {
   if (!has_begun_ && !rules->rules().polices()) {
     return;
   }
@@ -39,7 +57,7 @@ void Policing::use(std::shared_ptr<const Configuration> configuration, std::shar
     has_begun_ = true;
   }
   const std::scoped_lock lock(mutex_);
-  book_.set_rules(std::move(configuration), std::move(rules));
+  book_.set_rules(std::move(configuration), std::move(rules), addresses_of(cluster));
   ::eventfd_write(waker_.fd(), 1);
 }
 

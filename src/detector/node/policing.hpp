@@ -21,7 +21,8 @@ class Policing {
   Policing(Replica& replica, Inputs& inputs);
 
   /// For one thread at a time. `rules` are those of the configuration.
-  void use(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const detect::RuleTable> rules);
+  void use(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const detect::RuleTable> rules,
+           const Cluster& cluster);
   /// For the thread that gives reports. It never waits.
   void on_present(const RateReport& report);
   /// Counts what the interfaces have dropped. It waits for a pull.

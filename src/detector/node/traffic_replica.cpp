@@ -135,7 +135,7 @@ void TrafficReplica::start() {
   inputs_.use_targets(*prefixes_.table(), detection_.configuration()->rules);
   inputs_.use(*prefixes_.table(), detection_.configuration()->rules.policy.allow);
   replica_.start();
-  policing_.use(detection_.configuration(), detection_.detector().rules());
+  policing_.use(detection_.configuration(), detection_.detector().rules(), roster_->get()->cluster);
   prefixes_.start();
   owners_.poll();
 }
@@ -169,7 +169,7 @@ void TrafficReplica::use(Configuration next) {
     traffic_.set_limits(limits);
   }
   detection_.apply(std::move(next));
-  policing_.use(detection_.configuration(), detection_.detector().rules());
+  policing_.use(detection_.configuration(), detection_.detector().rules(), roster_->get()->cluster);
   if (active_) {
     actions_->reconfigure(action_settings(*detection_.configuration()));
   }

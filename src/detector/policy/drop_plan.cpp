@@ -65,6 +65,11 @@ std::string why_spared(const Prefix& prefix, const DropPlanner& planner) {
   if (const std::vector<Prefix> flagged = policy.only_flagged_in(prefix); !flagged.empty()) {
     return fmt::format("{} has alert_only", flagged.front().to_string());
   }
+  for (auto node = planner.nodes->lower_bound(prefix); node != planner.nodes->end() && prefix.contains(*node); ++node) {
+    if (longest_around(policy.allow, *node) == nullptr) {
+      return fmt::format("{} is a node's address, which belongs in allow", node->to_string());
+    }
+  }
   const Prefix* exempt = longest_around(*planner.exempt, prefix);
   exempt = exempt != nullptr ? exempt : first_within(*planner.exempt, prefix);
   return exempt != nullptr ? fmt::format("{} is exempt", exempt->to_string()) : "";

@@ -25,13 +25,15 @@ struct DropPlan {
   std::vector<ingest::DropRule> rules;
 };
 
-/// It has no I/O and no clock. All four must outlive its use.
+/// It has no I/O and no clock. All five must outlive its use.
 struct DropPlanner {
   const Policy* policy = nullptr;
   const ingest::PrefixTable* table = nullptr;
   /// The policy, compiled for that table.
   const detect::RuleTable* rules = nullptr;
   const std::set<ingest::Prefix>* exempt = nullptr;
+  /// The addresses of the cluster's nodes. A replica that dropped their datagrams would blind itself.
+  const std::set<ingest::Prefix>* nodes = nullptr;
 
   /// Empty unless the rules choose to police it. A limit is policed only if all that it counts may be dropped, since
   /// the rest would otherwise pay for a flood that passes.

@@ -30,7 +30,7 @@ class DropBookTest : public testing::Test {
  protected:
   void use(std::string_view text) {
     configuration = std::make_shared<const Configuration>(Configuration::of(table, policing_file(text), Fit::kWhole));
-    book.set_rules(configuration, std::make_shared<const detect::RuleTable>(configuration->compiled, 20ms));
+    book.set_rules(configuration, std::make_shared<const detect::RuleTable>(configuration->compiled, 20ms), nodes);
     book.set_exempt({});
   }
 
@@ -72,6 +72,7 @@ class DropBookTest : public testing::Test {
   std::shared_ptr<const ingest::PrefixTable> table =
       act::table_of({"0.0.0.0/0", "10.0.0.0/23", "10.0.1.0/25", "10.0.2.0/23", "10.9.0.0/16"});
   std::shared_ptr<const Configuration> configuration;
+  std::set<Prefix> nodes;
   DropBook book;
   Time now{1000h};
 };
@@ -183,6 +184,19 @@ TEST_F(DropBookTest, AGroupsOwnLimitsAreADryRunWhoeverChoosesToPoliceThem) {
   }
 }
 
+TEST_F(DropBookTest, NeverDropsWhatIsSentToANode) {
+  nodes = {Prefix::parse("10.0.0.7")};
+  const std::string rules = policed_group("pps = 1000\nresponse = 'police'");
+  use(rules);
+  read({prefix("10.0.0.0/23", 2000)});
+  EXPECT_EQ(pass("10.0.0.7"), 1);
+  EXPECT_THAT(book.report(now).problems, ElementsAre(HasSubstr("10.0.0.7/32 is a node's address")));
+  use("[detect]\nallow = ['10.0.0.7']\n" + rules);
+  read({prefix("10.0.0.0/23", 2000)});
+  EXPECT_EQ(pass("10.0.0.7"), 1);
+  EXPECT_EQ(pass("10.0.0.8"), 0.5);
+}
+
 TEST_F(DropBookTest, LeavesStrangersAndUntrackedAddressesAlone) {
   use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/8']\nhost_pps = 100\nsum_pps = 1000\nresponse = 'police'\n"
       "on_sum = 'police'");
@@ -204,8 +218,8 @@ TEST_F(DropBookTest, ADryRunIsCountedApartAndChangesNothingElse) {
   }
   book.count(counts, now);
   const Json own{{"policing", book.report(now).json()}};
-  Json nodes{own, own, Json::object()};
-  const Json all = take_policing(nodes);
+  Json rows{own, own, Json::object()};
+  const Json all = take_policing(rows);
   EXPECT_EQ(all.at("dropped").at("packets"), 14);
   EXPECT_EQ(all.at("dry_run").at("packets"), 60);
   EXPECT_EQ(all.at("subjects").at(0).at("rule"), "one, host");
