@@ -166,6 +166,10 @@ void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp,
     check_sum(section, of_sum, exabgp, group);
   }
   section.read("dry_run", group.is_dry_run);
+  if (group.is_dry_run && (section.has("then") || section.has("then_on_sum"))) {
+    section.fail("dry_run",
+                 "would not keep `then` or `then_on_sum` from acting. Leave those out until the run is over");
+  }
 }
 
 }  // namespace tallycast::service

@@ -173,6 +173,14 @@ std::optional<DropPlan> plan_keys(const PresentRate& subject, const DropPlanner&
 
 std::optional<DropPlan> DropPlanner::plan(const PresentRate& subject) const {
   std::optional<DropPlan> plan = subject.target ? plan_target(subject.target, *this) : plan_keys(subject, *this);
+  std::size_t parts = 0;
+  for (const ingest::DropRule& rule : plan ? plan->rules : std::span<ingest::DropRule>()) {
+    parts += 1 + rule.except.size();
+  }
+  // It would leave the others no room.
+  if (plan && parts > ingest::DropTable::kMostRules) {
+    plan->refusal = fmt::format("it has over {} separate parts", ingest::DropTable::kMostRules);
+  }
   if (plan && !plan->refusal.empty()) {
     plan->terms.reset();
   }

@@ -197,6 +197,18 @@ TEST_F(DropBookTest, NeverDropsWhatIsSentToANode) {
   EXPECT_EQ(pass("10.0.0.8"), 0.5);
 }
 
+TEST_F(DropBookTest, APrefixWithTooManyHolesLeavesTheOthersTheirRoom) {
+  std::vector<Prefix> tracked{Prefix::parse("10.0.0.0/8")};
+  for (unsigned nth = 0; nth <= ingest::DropTable::kMostRules; ++nth) {
+    tracked.push_back(Prefix::parse(fmt::format("10.{}.{}.0/25", nth / 256, nth % 256)));
+  }
+  table = std::make_shared<ingest::PrefixTable>(ingest::PrefixList(tracked));
+  use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/8']\npps = 1000\nresponse = 'police'");
+  read({prefix("10.0.0.0/8", 2000), prefix("10.0.0.0/25", 2000)});
+  EXPECT_EQ(book.table(now).rules.size(), 1);
+  EXPECT_THAT(book.report(now).problems, ElementsAre(HasSubstr("separate parts")));
+}
+
 TEST_F(DropBookTest, LeavesStrangersAndUntrackedAddressesAlone) {
   use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/8']\nhost_pps = 100\nsum_pps = 1000\nresponse = 'police'\n"
       "on_sum = 'police'");
@@ -243,6 +255,7 @@ TEST(PolicingFields, RefusesWhatCannotWork) {
   };
   refuses("pps = 1\nthen = 'blackhole'", "needs response = \"police\"");
   refuses("response = 'police'\nthen = 'police'", "but must be \"blackhole\"");
+  refuses("response = 'police'\nthen = 'blackhole'\ndry_run = true", "would not keep `then`");
   refuses("on_sum = 'police'", "needs sum_pps");
   refuses("sum_pps = 1\non_sum = 'police'\nthen_on_sum = 'blackhole'", "a sum proves no address");
   refuses("pps = 1\ndry_run = true", "no limit is policed");
