@@ -23,11 +23,12 @@ from typing import Any
 
 BUILD = Path(__file__).resolve().parents[2] / "build/release"
 QUEUES = 4
+EACH_WAY = f"numtxqueues {QUEUES} numrxqueues {QUEUES}"
 PREFIX = "240.0.0.0/24"
 CAPTURES = ("auto", "xdp", "ring", "fastnetmon")
 NETWORK = f"""
 link set lo up
-link add out numtxqueues {QUEUES} type veth peer name in address 02:00:00:00:01:02 numrxqueues {QUEUES}
+link add out {EACH_WAY} type veth peer name in address 02:00:00:00:01:02 {EACH_WAY}
 link add onward type veth peer name sink
 link set out addrgenmode none up
 link set in addrgenmode none up

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <array>
 #include <random>
-#include <set>
 #include <thread>
 #include <vector>
 
@@ -77,12 +76,18 @@ void flood(const std::string& port, double seconds) {
 
 /// Mostly /24s, as in the Internet's table. None is for multicast.
 std::vector<Prefix> make_prefixes(std::mt19937& random) {
-  std::set<Prefix> prefixes;
+  std::vector<Prefix> prefixes;
   while (prefixes.size() < kPrefixes) {
-    const auto bits = static_cast<std::uint32_t>(0x0100'0000 + (random() % 0xDF00'0000));
-    prefixes.emplace(Address::ipv4(bits), random() % 5 < 3 ? 24 : 19 + (random() % 5));
+    while (prefixes.size() < kPrefixes + (kPrefixes / 8)) {
+      const auto bits = static_cast<std::uint32_t>(0x0100'0000 + (random() % 0xDF00'0000));
+      prefixes.emplace_back(Address::ipv4(bits), random() % 5 < 3 ? 24 : 19 + (random() % 5));
+    }
+    std::ranges::sort(prefixes);
+    prefixes.erase(std::ranges::unique(prefixes).begin(), prefixes.end());
   }
-  return {prefixes.begin(), prefixes.end()};
+  std::ranges::shuffle(prefixes, random);
+  prefixes.resize(kPrefixes);
+  return prefixes;
 }
 
 /// Four other threads fill the buffers, and each prefix is equally likely.

@@ -6,7 +6,10 @@
 #include <array>
 #include <bit>
 #include <type_traits>
+#include <utility>
 #include <vector>
+
+#include "protocol/base/pages.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -37,9 +40,9 @@ class Ranges {
     while (!open_.empty()) {
       close();
     }
-    starts_.shrink_to_fit();
-    keys_.shrink_to_fit();
     build_index();
+    ranges_ = Pages<Range>(built_.size(), Touch::kNow);
+    std::ranges::copy(std::exchange(built_, {}), ranges_.all().begin());
   }
 
   /// A binary search with no branch on the data, each step taken for the whole batch, so that the loads overlap.
@@ -52,20 +55,22 @@ class Ranges {
       const auto slice = static_cast<std::size_t>(bits >> shift_);
       searches[i] = {bits, index_[slice], index_[slice + 1]};
       widest |= searches[i].last - searches[i].at;
+      __builtin_prefetch(&ranges_[searches[i].at]);
+      __builtin_prefetch(&ranges_[searches[i].last]);
     }
     for (std::uint32_t step = std::bit_floor(widest); step != 0; step /= 2) {
       for (Search& search : searches) {
         const std::uint32_t probe = std::min(search.at + step, search.last);
-        search.at += (probe - search.at) * static_cast<std::uint32_t>(starts_[probe] <= search.bits);
+        search.at += (probe - search.at) * static_cast<std::uint32_t>(ranges_[probe].start <= search.bits);
       }
     }
     for (std::size_t i = 0; i < searches.size(); ++i) {
-      keys[i] = keys_[searches[i].at];
+      keys[i] = ranges_[searches[i].at].key;
     }
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
-    return starts_.size() * (sizeof(Bits) + sizeof(Key)) + index_.size() * sizeof(std::uint32_t);
+    return ranges_.size() * sizeof(Range) + index_.size() * sizeof(std::uint32_t);
   }
 
  private:
@@ -73,6 +78,11 @@ class Ranges {
   static constexpr Bits kHighest = ~Bits{0};
   static constexpr unsigned kMaxIndexBits = 18;
 
+  /// The key is in the cache line that the search has loaded last.
+  struct [[gnu::packed, gnu::aligned(4)]] Range {
+    Bits start;
+    Key key;
+  };
   struct Open {
     Bits last;
     Key key;
@@ -94,11 +104,10 @@ class Ranges {
   }
 
   void begin_range(Bits start, Key key) {
-    if (starts_.back() == start) {
-      keys_.back() = key;
+    if (built_.back().start == start) {
+      built_.back().key = key;
     } else {
-      starts_.push_back(start);
-      keys_.push_back(key);
+      built_.push_back({start, key});
     }
   }
 
@@ -118,24 +127,24 @@ class Ranges {
   }
 
   void build_index() {
-    const unsigned index_bits = std::min<unsigned>(kMaxIndexBits, std::bit_width(starts_.size()));
+    const unsigned index_bits = std::min<unsigned>(kMaxIndexBits, std::bit_width(built_.size()));
     shift_ = kWidth - index_bits;
     std::uint32_t range = 0;
     for (std::uint32_t slice = 0; slice < 1U << index_bits; ++slice) {
-      while (range + 1 < starts_.size() && starts_[range + 1] <= Bits{slice} << shift_) {
+      while (range + 1 < built_.size() && built_[range + 1].start <= Bits{slice} << shift_) {
         ++range;
       }
       index_.push_back(range);
     }
-    index_.push_back(static_cast<std::uint32_t>(starts_.size() - 1));
+    index_.push_back(static_cast<std::uint32_t>(built_.size() - 1));
   }
 
-  std::vector<Bits> starts_{Bits{0}};
-  std::vector<Key> keys_{kNoKey};
+  Pages<Range> ranges_{1, Touch::kLater};
   /// For each value of an address's top bits, the range that holds the first such address.
   std::vector<std::uint32_t> index_;
   unsigned shift_ = 0;
-  /// While building: the prefixes that hold the current address, outermost first.
+  /// While building: the ranges so far, and the prefixes that hold the current address, outermost first.
+  std::vector<Range> built_{{0, kNoKey}};
   std::vector<Open> open_;
 };
 
