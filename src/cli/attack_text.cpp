@@ -102,6 +102,8 @@ std::string report_on(const Json& attack) {
             {"Limit", fmt::format("{} ({})", describe_rate(attack.at("limit")), attack.value("rule", ""))}};
   add_rows(rows, "Victims", attack.at("victims"), [](const Json& it) { return it.value("address", ""); });
   add_rows(rows, "Traffic", attack.at("kinds"), describe_kind);
+  add_rows(rows, "Sources", attack.value("sources", Json::array()),
+           [](const Json& it) { return it.value("prefix", ""); });
   if (const std::string regions = describe_regions(attack); !regions.empty()) {
     rows.push_back({"Regions", regions});
   }

@@ -34,6 +34,10 @@ def named(replica):
     return {alert["prefix"]: largest(alert) for alert in replica.alerts()}
 
 
+def first_sources(replica):
+    return {alert["prefix"]: [source["prefix"] for source in alert["sources"][:1]] for alert in replica.alerts()}
+
+
 def download(replica, path):
     connection = replica.connect()
     connection.request("GET", path, headers={"Authorization": f"Bearer {replica.token}"})
@@ -59,6 +63,7 @@ def test_every_replica_names_the_victims_and_only_they_are_blackholed(up, tmp_pa
     for node in cluster.replicas + cluster.aggregators:
         eventually(lambda: named(node) == expected)
     assert VICTIM_V6 in cluster.run("alerts").stdout
+    eventually(lambda: first_sources(cluster.replicas[4]) == {WIDE: ["10.0.0.1/32"], V6: ["fd00::/48"]})
     sample = read_pcap(download(cluster.replicas[4], f"/v1/sample?prefix={WIDE}"))
     assert 20 < len(sample) <= 500 and sample.count(udp(VICTIM, 123)) > len(sample) / 2
 

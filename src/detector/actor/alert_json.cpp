@@ -38,13 +38,16 @@ AlertJson kind_json(const TrafficKind& kind) {
 }
 
 AlertJson findings_json(const Findings& findings) {
-  AlertJson json{{"victims", AlertJson::array()}, {"kinds", AlertJson::array()}};
+  AlertJson json{{"victims", AlertJson::array()}, {"kinds", AlertJson::array()}, {"sources", AlertJson::array()}};
   for (const auto& [address, share] : findings.victims) {
     json["victims"].push_back({{"address", address.to_string()}, {"share", to_thousandths(share)}});
   }
   for (const auto& [kind, share] : findings.kinds) {
     json["kinds"].push_back(kind_json(kind));
     json["kinds"].back()["share"] = to_thousandths(share);
+  }
+  for (const auto& [prefix, share] : findings.sources) {
+    json["sources"].push_back({{"prefix", prefix.to_string()}, {"share", to_thousandths(share)}});
   }
   return json;
 }
@@ -134,7 +137,8 @@ AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& tabl
                  {"age_ms", alert.age ? AlertJson(to_thousandths(Milliseconds(*alert.age).count())) : AlertJson()},
                  {"ingresses", std::move(ingresses)},
                  {"victims", AlertJson::array()},
-                 {"kinds", AlertJson::array()}};
+                 {"kinds", AlertJson::array()},
+                 {"sources", AlertJson::array()}};
   if (!names.regions.empty()) {
     std::vector<std::string> regions = detect::names_of_regions(alert.regions, names.regions);
     std::ranges::sort(regions);

@@ -16,7 +16,7 @@ namespace tallycast::act {
 std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table);
 nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table,
                                   const detect::Names& names = {});
-/// The fields "victims" and "kinds", which alert_json() leaves empty.
+/// The fields "victims", "kinds" and "sources", which alert_json() leaves empty.
 nlohmann::ordered_json findings_json(const Findings& findings);
 nlohmann::ordered_json kind_json(const TrafficKind& kind);
 nlohmann::ordered_json bans_json(const BanList& list);

@@ -117,7 +117,7 @@ void absorb(Json& record, const Json& report) {
   record["active"] = record["active"] == true || report.at("active") == true;
   record["ended"] = record["active"] == true ? Json() : std::max(record["ended"], report.at("ended"));
   add_new_actions(record, report.at("actions"));
-  for (const char* field : {"victims", "kinds", "ingresses", "sample"}) {
+  for (const char* field : {"victims", "kinds", "sources", "ingresses", "sample"}) {
     if (report.contains(field) && record[field].empty()) {
       record[field] = report.at(field);
     }
@@ -173,9 +173,15 @@ std::vector<AttackPart> parts_of(std::span<const Json> reports) {
 Json record_of(std::span<const Json> reports) {
   const std::vector<AttackPart> parts = parts_of(reports);
   Json record = reports.front();
-  for (const auto& [list, most] :
-       {std::pair("victims", kMostFindings), {"kinds", kMostFindings}, {"ingresses", kMostIngresses}}) {
+  for (const auto& [list, most] : {std::pair("victims", kMostFindings),
+                                   {"kinds", kMostFindings},
+                                   {"sources", kMostFindings},
+                                   {"ingresses", kMostIngresses}}) {
     record[list] = parts.size() > 1 ? joined_list(parts, list, most) : parts.front().report->value(list, Json::array());
+  }
+  // Records from before release 0.12.0 have none.
+  if (!reports.front().contains("sources") && record["sources"].empty()) {
+    record.erase("sources");
   }
   record["rates"] = parts.size() > 1 ? joined_rates(parts) : parts.front().report->value("rates", Json());
   std::set<Json> regions;

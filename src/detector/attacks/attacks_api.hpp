@@ -22,7 +22,7 @@ class AttacksApi {
   AttacksApi(Peers peers, std::function<std::shared_ptr<const Configuration>()> configuration)
       : peers_(std::move(peers)), configuration_(std::move(configuration)) {}
 
-  /// The fields "victims" and "kinds" for each alert, or an empty object where they are not known.
+  /// The fields "victims", "kinds" and "sources" for each alert, or an empty object where they are not known.
   [[nodiscard]] std::vector<Json> findings(std::span<const detect::Alert> alerts, const CommonTime& common) const;
   void add_to(Routes& routes) const;
 

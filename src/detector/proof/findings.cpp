@@ -47,6 +47,7 @@ struct Seen {
   double load = 0;
   /// How many packets were measured with it.
   std::size_t measured = 1;
+  Address source;
 };
 
 struct Part {
@@ -79,8 +80,9 @@ std::vector<Seen> weigh(std::span<const Sample> samples, const detect::Rate& lim
   const detect::Rate unit = tighter_unit(samples, limit);
   std::vector<Seen> seen;
   for (const Sample& sample : samples) {
-    seen.push_back({sample.destination(), TrafficKind::of(sample.fields), Load::of(sample).seconds_at(unit),
-                    std::size_t{1} + sample.rest_of_flow});
+    const ingest::Packet packet = parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes);
+    seen.push_back({packet.destination, TrafficKind::of(sample.fields), Load::of(sample).seconds_at(unit),
+                    std::size_t{1} + sample.rest_of_flow, packet.source});
   }
   return seen;
 }
@@ -127,6 +129,33 @@ std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::R
     }
   }
   return kinds;
+}
+
+/// The addresses that stand out, and then the networks that stand out among the rest. Random ones give none.
+std::vector<SourceShare> sources_of(std::vector<Seen> seen, double total) {
+  // A record that has no source reads as zero.
+  std::erase_if(seen, [](const Seen& one) { return one.source == Address{one.source.family}; });
+  std::ranges::sort(seen, {}, &Seen::source);
+  std::vector<SourceShare> sources;
+  for (const auto& [ipv4_length, ipv6_length] : {std::pair(32U, 128U), {24U, 48U}, {16U, 32U}}) {
+    for (auto first = seen.begin(); first != seen.end();) {
+      const ingest::Prefix prefix(first->source,
+                                  first->source.family == ingest::Family::kIpv4 ? ipv4_length : ipv6_length);
+      auto end = first;
+      double load = 0;
+      for (; end != seen.end() && prefix.contains(end->source); ++end) {
+        load += end->load;
+      }
+      if (load >= kLeastShownField * total && std::cmp_greater_equal(end - first, kSamplesForVictim)) {
+        sources.push_back({prefix, load / total});
+        end = seen.erase(first, end);
+      }
+      first = end;
+    }
+  }
+  std::ranges::stable_sort(sources, std::greater(), &SourceShare::share);
+  sources.resize(std::min(sources.size(), kMostShown));
+  return sources;
 }
 
 /// The time that the flood's traffic took, less the lulls that it has no samples of.
@@ -354,7 +383,8 @@ Findings describe(std::span<const Sample> flood, const detect::Rate& by, const s
   const Span span = span_of(flood);
   const double total = span.load.seconds_at(limit);
   Findings findings{.kinds = kinds_of(flood, limit)};
-  auto hosts = parts_by(weigh(flood, limit), &Seen::destination);
+  std::vector<Seen> seen = weigh(flood, limit);
+  auto hosts = parts_by(seen, &Seen::destination);
   if (victims.empty() && !usual.busiest.empty()) {
     drop_bystanders(hosts, flood, limit, usual);
   }
@@ -366,6 +396,13 @@ Findings describe(std::span<const Sample> flood, const detect::Rate& by, const s
       findings.victims.push_back({address, part.load / total});
     }
   }
+  // A carpet has more victims than are named.
+  if (findings.victims.size() < kMostShown) {
+    std::erase_if(seen, [&](const Seen& one) {
+      return std::ranges::count(findings.victims, one.destination, &Victim::address) == 0;
+    });
+  }
+  findings.sources = sources_of(std::move(seen), total);
   return findings;
 }
 

@@ -25,11 +25,20 @@ struct KindShare {
   double share = 0;
 };
 
+/// As the packets state it, which may be forged.
+struct SourceShare {
+  ingest::Prefix prefix;
+  /// It leaves out the narrower ones that are named too.
+  double share = 0;
+};
+
 /// For people to read. No ban rests on it.
 struct Findings {
-  /// Both are largest first.
+  /// All are largest first.
   std::vector<Victim> victims;
   std::vector<KindShare> kinds;
+  /// Of the traffic to the victims.
+  std::vector<SourceShare> sources;
 };
 
 /// The rates before a flood: in all, and of the busiest addresses.

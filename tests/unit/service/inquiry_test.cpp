@@ -19,6 +19,31 @@ using testing::IsEmpty;
 using testing::Not;
 using testing::UnorderedElementsAre;
 
+TEST(Findings, NameTheSourcesAndNetworksThatStandOutAndNotThoseOfABystander) {
+  std::mt19937 random(1);
+  std::vector<ingest::Sample> flood;
+  const auto add = [&](int packets, std::uint32_t source, std::uint32_t mask, std::uint8_t host) {
+    for (int nth = 0; nth < packets; ++nth) {
+      const Time time = Time{1h} + (10us * std::ssize(flood));
+      ingest::Sample& sample = flood.emplace_back(ingest::Sample{
+          .since = time, .time = time, .packets = 1, .ip_bytes = 40, .size = 20, .bytes = {0x45, 0, 0, 40}});
+      const std::array<std::uint32_t, 2> words{htobe32(source | (random() & mask)), htobe32(0xC000'0200 + host)};
+      std::memcpy(&sample.bytes[12], words.data(), sizeof words);
+    }
+  };
+  add(300, 0xCB00'7109, 0, 7);
+  add(200, 0xCB00'7180, 0x7F, 7);
+  add(100, 0xC612'0000, 0xFFFF, 7);
+  add(300, 0, ~0U, 7);
+  add(50, 0, 0, 7);
+  add(50, 0xC633'6401, 0, 8);
+  std::vector<std::pair<std::string, int>> named;
+  for (const auto& [prefix, share] : describe(flood, {.packets_per_s = 20'000}).sources) {
+    named.emplace_back(prefix.to_string(), std::lround(1000 * share));
+  }
+  EXPECT_EQ(named, (decltype(named){{"203.0.113.9/32", 300}, {"203.0.113.0/24", 200}, {"198.18.0.0/16", 100}}));
+}
+
 TEST(Inquiry, ABusyNeighbourOfTheVictimIsNeitherBannedNorNamed) {
   Scene scene;
   scene.flows = {{9, 9, 3500, 0s, 5s, kHttps, 1400}, {7, 7, 30'000, 1s, 4s, kSyn, 40}};

@@ -40,6 +40,7 @@ function drawReport(attack, taken, doubt) {
     Limit: `${both(attack.limit)} (${attack.rule})`,
     Victims: all(attack.victims, (victim) => victim.address),
     Traffic: all(attack.kinds, describeKind),
+    ...(attack.sources?.length && { Sources: all(attack.sources, (source) => source.prefix) }),
     ...(attack.regions?.length && { Regions: attack.regions.join(", ") }),
     Ingresses: all(attack.ingresses, nameOf),
     ...(attack.missing_ingresses && { "Lacks samples of": all(attack.missing_ingresses, nameOf) }),
