@@ -179,7 +179,7 @@ Json record_of(std::span<const Json> reports) {
                                    {"ingresses", kMostIngresses}}) {
     record[list] = parts.size() > 1 ? joined_list(parts, list, most) : parts.front().report->value(list, Json::array());
   }
-  // Records from before release 0.12.0 have none.
+  // The records of earlier releases have none.
   if (!reports.front().contains("sources") && record["sources"].empty()) {
     record.erase("sources");
   }
