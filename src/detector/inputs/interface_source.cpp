@@ -81,7 +81,7 @@ class InterfaceSource final : public Source {
     is_removed_ = is_removed_ || (!renamed_ && !capture_.is_attached());
     is_behind_xdp_ = capture_.is_behind_xdp();
     const Underlay way = way_to(index_);
-    const PortDrops::Losses losses = port_drops_.look(index_, way.possible);
+    const PortDrops::Losses losses = port_drops_.look(index_, way.possible, capture_.is_at_tc());
     const std::vector<std::string> dropping =
         losses.frames > 0 ? interface_names({losses.worst}) : std::vector<std::string>();
     std::optional<Trouble> dead_port = find_dead_port(interface_names(way.known));

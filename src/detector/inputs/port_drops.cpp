@@ -97,7 +97,7 @@ std::uint64_t PortDrops::Port::settle(const Counters& now, std::uint64_t surely_
   return excess(now.errors, before.errors) + excess(unexplained, unwanted);
 }
 
-PortDrops::Losses PortDrops::look(std::uint32_t index, const std::set<std::uint32_t>& way) {
+PortDrops::Losses PortDrops::look(std::uint32_t index, const std::set<std::uint32_t>& way, bool has_hook) {
   std::map<std::uint32_t, Takers> takers;
   std::map<std::uint32_t, Counters> counters;
   visit_links([&](const LinkState& link) {
@@ -111,6 +111,7 @@ PortDrops::Losses PortDrops::look(std::uint32_t index, const std::set<std::uint3
       counters[link.index] = counters_of(link.attributes.at(IFLA_STATS64));
     }
   });
+  takers[index].has_guest = takers[index].has_guest || has_hook;
   std::erase_if(ports_, [&](const auto& port) { return !counters.contains(port.first); });
 
   std::uint64_t below = 0;
@@ -119,7 +120,7 @@ PortDrops::Losses PortDrops::look(std::uint32_t index, const std::set<std::uint3
   std::uint64_t all_at_most = 0;
   for (auto& [at, port] : ports_) {
     const std::uint64_t unwanted = take_count(port.filter);
-    const std::uint64_t at_most = take_count(port.wide_filter);
+    const std::uint64_t at_most = port.wide_filter.fd() < 0 ? unwanted : take_count(port.wide_filter);
     all_unwanted += unwanted;
     all_at_most += at_most;
     const std::uint64_t lost = at == index ? 0 : port.settle(counters[at], unwanted, at_most);
@@ -134,7 +135,8 @@ PortDrops::Losses PortDrops::look(std::uint32_t index, const std::set<std::uint3
     if (!ports_.contains(at) || ports_.at(at).takers != takers[at]) {
       Takers with_hook = takers[at];
       with_hook.has_guest = true;
-      ports_.insert_or_assign(at, Port{takers[at], open_filter(at, takers[at]), open_filter(at, with_hook), now});
+      Descriptor wide = takers[at].has_guest || takers[at].has_master ? Descriptor() : open_filter(at, with_hook);
+      ports_.insert_or_assign(at, Port{takers[at], open_filter(at, takers[at]), std::move(wide), now});
     }
   }
   return {std::max(own, below), own > below ? index : most.worst};

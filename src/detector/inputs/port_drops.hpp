@@ -34,13 +34,15 @@ class PortDrops {
   };
 
   /// Since the last call. `way` has the captured interface, which has that index, and those that its frames pass.
-  Losses look(std::uint32_t index, const std::set<std::uint32_t>& way);
+  /// With `has_hook`, that one is known to have a program at tc's hook.
+  Losses look(std::uint32_t index, const std::set<std::uint32_t>& way, bool has_hook);
 
  private:
   struct Port {
     Takers takers;
     Descriptor filter;
     /// It also counts those that the kernel drops only if the port has a hook, such as a filter of tc's.
+    /// It is closed where it would count the same, since each filter costs every frame some time.
     Descriptor wide_filter;
     Counters last;
     /// Unwanted frames that may not have been in the counters yet.

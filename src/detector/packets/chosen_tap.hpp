@@ -22,6 +22,7 @@ class ChosenTap {
   /// The rest is for any one thread, while another reads the tap. This returns how many rules have no effect.
   std::size_t drop(const DropTable& table);
   [[nodiscard]] bool is_attached() const;
+  [[nodiscard]] bool is_at_tc() const { return buffers_ != nullptr && !is_in_xdp_; }
   /// Another's XDP program gets each frame first.
   [[nodiscard]] bool is_behind_xdp() const { return !is_in_xdp_ && has_xdp_program(index_); }
   /// As in "without XDP, because ...". Empty if nothing is amiss.
