@@ -175,6 +175,10 @@ void remove_xdp_program(std::uint32_t index, const XdpPrograms& programs, xdp_pr
 class XdpHook final : public KernelHook {
  public:
   XdpHook(std::uint32_t index, BpfObject object) : index_(index), object_(std::move(object)) {
+    // Without it libxdp would attach the program alone, and could never find it again to remove it.
+    if (__u32 first = 0; bpf_prog_get_next_id(0, &first) == -EPERM) {
+      throw Error("libxdp needs the capability CAP_SYS_ADMIN");
+    }
     const XdpPrograms others = xdp_programs_of(index);
     if (others && xdp_multiprog__is_legacy(others.get())) {
       throw Error("the interface has an XDP program that does not share it through libxdp's dispatcher");
@@ -188,9 +192,6 @@ class XdpHook final : public KernelHook {
                                              others ? xdp_multiprog__attach_mode(others.get()) : XDP_MODE_NATIVE, 0);
     if (attached == -EOPNOTSUPP) {
       throw Error("the interface's driver has no XDP, or none at its MTU");
-    }
-    if (attached == -EPERM) {
-      throw Error("the kernel does not permit it, and libxdp needs the capability CAP_SYS_ADMIN");
     }
     checked_bpf(attached, "the kernel refuses its program in XDP");
     id_ = xdp_program__id(made);

@@ -1,5 +1,7 @@
 // The program in the kernel, at each of its hooks, against the parser in the replica.
+#include <linux/capability.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <random>
@@ -397,6 +399,34 @@ TEST_F(DroppingInterface, SaysWhyItHasNoXdpAndCountsAnyway) {
   const auto source = open_interface("side", {}, false, {}, CaptureWay::kXdp);
   EXPECT_THAT(troubles_of(*source), testing::Contains(testing::HasSubstr("without XDP, because")));
   EXPECT_TRUE(source->can_drop());
+}
+
+TEST_F(DroppingInterface, NeedsOnlyTheCapabilitiesOfItsUnitExceptForXdp) {
+  // Capabilities belong to a thread.
+  std::jthread([] {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, 2> held{};
+    for (const int capability : {CAP_NET_RAW, CAP_NET_ADMIN, CAP_BPF, CAP_PERFMON}) {
+      __user_cap_data_struct& word = held.at(CAP_TO_INDEX(capability));
+      word.effective = word.permitted |= CAP_TO_MASK(capability);
+    }
+    ASSERT_EQ(::syscall(SYS_capset, &header, held.data()), 0);
+    const auto source = open_interface("near", {}, false, {}, CaptureWay::kXdp);
+    EXPECT_TRUE(source->can_drop());
+    EXPECT_THAT(troubles_of(*source), testing::Contains(testing::HasSubstr("CAP_SYS_ADMIN")));
+  }).join();
+}
+
+TEST_F(DroppingInterface, SaysThatAnXdpProgramWhichItCannotJoinComesFirst) {
+  const RecordBuffers other(interface_index("near"), Tunnel::kNone, Hook::kXdp);
+  const auto source = open_interface("near");
+  source->pull(Clock::now(), meter.tally());
+  send("far", ipv4_frame("192.0.2.1", 100), 3);
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched == 3; }));
+  EXPECT_TRUE(other.is_attached());
+  // With no file system for BPF, or a kernel that refuses extensions, libxdp has no dispatcher.
+  const bool is_shared = process::Child({"/bin/sh", "-c", ip_program + " -d link show near | grep -q xdp_dispatcher"}).wait(std::chrono::seconds(30)) == 0;
+  EXPECT_NE(testing::Value(troubles_of(*source), testing::Contains(testing::HasSubstr("without what its XDP"))), is_shared);
 }
 
 TEST_F(DroppingInterface, IsLostOnceItsXdpProgramIsRemoved) {
