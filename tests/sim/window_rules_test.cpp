@@ -321,6 +321,34 @@ TEST_P(WindowRules, ASpraysBacklogGivesWayWhileTicksWaitForACore) {
   }
 }
 
+// Its drain would otherwise take the cores that the spray has left, and make flags late after it.
+TEST_P(WindowRules, ASpraysBacklogStillGivesWayWhenTheSprayIsOver) {
+  constexpr std::uint32_t kSprayed = 1'000'000;
+  bool sprays = true;
+  Plan plan = plan_for(2, [&sprays, dice = Dice(GetParam())](std::uint16_t replica, Time, const auto& add) mutable {
+    for (int left = sprays && replica == 1 ? 30'000 : 1; left > 0; --left) {
+      add(0, Entry{static_cast<Key>(kFloodKeys + dice.below(kSprayed - kFloodKeys)), {64 + dice.below(1400), 1}});
+    }
+  });
+  plan.cluster.variables[0].keys = kSprayed;
+  Script sim(std::move(plan));
+  const auto updates = [&sim](Duration length) {
+    return count_sent(sim, length, from({kR1}))[{Role::kReplica, Kind::kUpdate}];
+  };
+  sim.run_for(300ms);
+  sprays = false;
+  const std::size_t usual = updates(30ms) / 3;
+  std::size_t late = 0;
+  for (int tick = 0; tick < 5; ++tick) {
+    sim.hosts.process(kR1).pause(true);
+    sim.run_for(14ms);
+    sim.hosts.process(kR1).pause(false);
+    late += updates(1ms);
+  }
+  ASSERT_GT(sim.metrics(kR1).held_keys, 0U);
+  require(late / 5 < usual * 3 / 4, fmt::format("{} updates a tick in place of {}", late / 5, usual));
+}
+
 TEST_P(WindowRules, PublishersThatReturnTogetherFitTheSockets) {
   constexpr std::size_t kPublishers = 24;
   Plan plan = plan_for(kPublishers, steady(900));

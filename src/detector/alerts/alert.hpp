@@ -23,6 +23,7 @@ class IngressLoads {
   void add(const IngressLoads& other);
   /// What the shares leave of the load came through ingresses that they do not name.
   void add(std::span<const IngressShare> shares, double load);
+  [[nodiscard]] bool empty() const { return loads_.empty(); }
   /// As Alert::ingresses.
   [[nodiscard]] std::vector<IngressShare> shares() const;
 

@@ -40,10 +40,17 @@ AlertBook::Calm& AlertBook::Active::calm_of(std::uint16_t source) {
   return found != calm.end() ? *found : calm.emplace_back(Calm{source});
 }
 
-Alert AlertBook::Active::copy() const {
-  Alert whole = alert;
+void AlertBook::Active::fill_in(Alert& whole) const {
   whole.metered.last_over = last_over;
   whole.metered.interval = interval;
+  if (!carried.empty()) {
+    whole.ingresses = carried.shares();
+  }
+}
+
+Alert AlertBook::Active::copy() const {
+  Alert whole = alert;
+  fill_in(whole);
   return whole;
 }
 
@@ -177,7 +184,6 @@ void AlertBook::take_shares(Active& active, const RatePeak& peak) {
   active.alert.regions |= peak.regions;
   if (!peak.ingresses.empty() && active.unshared_s != 0) {
     active.carried.add(peak.ingresses, std::exchange(active.unshared_s, 0));
-    active.alert.ingresses = active.carried.shares();
   }
 }
 
@@ -297,8 +303,8 @@ void AlertBook::enter(const Ending& ending) {
     ended_.pop_front();
   }
   Alert& alert = ended_.emplace_back(std::move(active.alert));
-  alert.last_over = alert.metered.last_over = active.last_over;
-  alert.metered.interval = active.interval;
+  active.fill_in(alert);
+  alert.last_over = active.last_over;
   alert.ended = ending.at;
   by_id_.erase(ending.id);
   active_.erase(alert.subject());

@@ -79,6 +79,8 @@ class AlertBook {
   /// What every list needs of it comes first.
   struct Active {
     Calm& calm_of(std::uint16_t source);
+    /// Adds what `alert` lacks to a copy of it.
+    void fill_in(Alert& whole) const;
     [[nodiscard]] Alert copy() const;
 
     Time last_over;

@@ -239,6 +239,9 @@ void Detector::show(const RateReport& report, Time now, const Judgment& judgment
   if (judgment.started_alert && book_table_->is_metered_by(report.limit, report.digest)) {
     view_.outlook.note_new_alert(report, now);
   }
+  for (const RatePeak& peak : report.coverage ? report.peaks : std::span<const RatePeak>{}) {
+    view_.peaks.anticipate(peak.subject);
+  }
   for (const RatePeak& peak : report.peaks) {
     if (view_.table->name_of(peak.subject) != peak.name) {
       view_.misnamed_until = now + kMisnamingShown;

@@ -28,8 +28,8 @@ constexpr Duration kPromisedWindow = 20ms;
 /// These two share the margin between that flood and the limit.
 constexpr double kHarmlessShortfall = 0.1;
 constexpr double kHarmlessLoss = 0.03;
-/// On a map, the regions' own cuts may take this much of what loss leaves of its part.
-constexpr double kHarmlessRegionalCuts = 0.02;
+/// The cuts may take this much of what loss leaves of its part.
+constexpr double kHarmlessFurtherCuts = 0.02;
 /// One window may lose this many times the mean.
 constexpr double kLossOfWorstWindow = 2;
 constexpr double kBlindingLoss = 0.5;
@@ -62,8 +62,7 @@ std::string describe(std::uint64_t regions, const Outlook::Namer& name) {
 }
 
 double harmless_shortfall(const RateCoverage& coverage) {
-  const double most = coverage.reach > Duration{} ? kHarmlessRegionalCuts : 0;
-  return kHarmlessShortfall + std::clamp(kHarmlessLoss - coverage.health.loss, 0.0, most);
+  return kHarmlessShortfall + std::clamp(kHarmlessLoss - coverage.health.loss, 0.0, kHarmlessFurtherCuts);
 }
 
 /// Where the meter has seen signals wait for a core, or else what else may be the cause.

@@ -8,6 +8,7 @@ namespace {
 
 /// Ranks floods of small packets beside floods of large ones.
 constexpr Rate kUsualPacket{.bits_per_s = 4000, .packets_per_s = 1};
+constexpr std::size_t kFewPeaks = 256;
 
 }  // namespace
 
@@ -18,6 +19,10 @@ void PeakBook::record(const RatePeak& peak) {
   }
   if (peaks_.size() >= kMostPeaks && !peaks_.contains(peak.subject)) {
     make_room(peak.at);
+  }
+  // Growing step by step would touch twice the memory.
+  if (peaks_.size() == kFewPeaks) {
+    peaks_.reserve(kMostPeaks);
   }
   RecordedPeak& known = peaks_[peak.subject];
   if (known.window != peak.limit.window || peak.at - known.at > kPeakKept) {
@@ -31,13 +36,15 @@ void PeakBook::record(const RatePeak& peak) {
 }
 
 void PeakBook::make_room(Time now) {
-  std::vector<RecordedPeak> kept = peaks(now);
-  std::ranges::stable_sort(kept, std::greater<>(),
-                           [](const RecordedPeak& peak) { return share_of(peak.rate, kUsualPacket); });
-  peaks_.clear();
-  for (const RecordedPeak& peak : kept | std::views::take(kMostPeaks / 2)) {
-    peaks_.emplace(peak.subject, peak);
+  absl::erase_if(peaks_, [now](const auto& entry) { return now - entry.second.at > kPeakKept; });
+  std::vector<std::pair<double, Subject>> ranked;
+  ranked.reserve(peaks_.size());
+  for (const auto& [subject, peak] : peaks_) {
+    ranked.emplace_back(share_of(peak.rate, kUsualPacket), subject);
   }
+  const auto kept = ranked.end() - std::min<std::ptrdiff_t>(std::ssize(ranked), kMostPeaks / 2);
+  std::ranges::nth_element(ranked, kept);
+  std::for_each(ranked.begin(), kept, [this](const auto& low) { peaks_.erase(low.second); });
 }
 
 std::vector<RecordedPeak> PeakBook::peaks(Time now) const {

@@ -28,6 +28,7 @@ struct RecordedPeak {
 
 class PeakBook {
  public:
+  void anticipate(Subject subject) const { peaks_.prefetch(subject); }
   void record(const RatePeak& peak);
   /// Forgets the subjects for which `is_gone` holds.
   void forget(const auto& is_gone) {

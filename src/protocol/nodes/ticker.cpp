@@ -15,9 +15,12 @@ namespace {
 constexpr int kLeastPartOfTick = 10;
 /// A signal waits for the coding of this many entries, about 0.1 ms, to share one send with them.
 constexpr std::size_t kMostBeforeSignal = 8192;
-/// A tick that begins later than this shows that its host is full. If it has more entries than this, it gives way.
+/// A tick that begins later than the first of these shows that its host is full, and the second that it is nearly so.
 constexpr Duration kLongestWaitForCore = std::chrono::microseconds(2500);
+constexpr Duration kLongestWaitOfBacklog = std::chrono::milliseconds(1);
+/// A backlog then gives way. If its tick is light, that spares about as many frames as would carry so many entries.
 constexpr std::size_t kMostOfLightTick = 4096;
+constexpr std::size_t kFramesOfLightTick = 12;
 
 void hold_all(ShardedReplica& replica, std::uint32_t variable, PackedAdds adds) {
   std::array<Entry, 2048> entries;
@@ -143,7 +146,8 @@ void Ticker::publish(Time due, Time now) {
   const bool is_heavy = std::exchange(has_thinned_, false) || entries > kMostOfLightTick;
   replica_->note_added_until(host_->added_until(), now);
   if (host_->may_publish() && !replica_->superseded()) {
-    replica_->begin_tick(due, now, has_queued_ && is_heavy);
+    const std::size_t spared = is_heavy ? 0 : kFramesOfLightTick;
+    replica_->begin_tick(due, now, waited_ > kLongestWaitOfBacklog ? spared : SIZE_MAX);
     for (std::uint32_t variable = 0; variable < variables; ++variable) {
       replica_->lend(variable, signaller_.ended(variable));
     }
@@ -191,6 +195,8 @@ void Ticker::poll_replica(Time now) {
   }
 }
 
+bool Ticker::has_queued() const { return waited_ > kLongestWaitForCore; }
+
 bool Ticker::dozes() const {
   return lane_.dozes() && (replica_ == nullptr || (replica_dozes_ && !host_->awaits_acknowledgment()));
 }
@@ -198,7 +204,7 @@ bool Ticker::dozes() const {
 /// Where other threads fill the cores in real time, one that has given it up gets none, and its ingress falls silent.
 /// A tick that waits even in real time shows that beforehand.
 void Ticker::note_wait(Time now) {
-  has_queued_ = now - due_ > kLongestWaitForCore && context_->metrics.real_time_refused == 0;
+  waited_ = context_->metrics.real_time_refused == 0 ? now - due_ : Duration{};
   if (gives_way() && now - due_ > timers::kFastSilence) {
     keeps_real_time_until_ = now + timers::kLossKept;
   } else if (!gives_way() && now - due_ > kLongestWaitForCore) {

@@ -60,7 +60,7 @@ class Ticker final : public Machine {
   /// counts that the replica of own() holds back.
   void add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes);
   /// Its latest tick had to wait for a core, though it runs in real time.
-  [[nodiscard]] bool has_queued() const { return has_queued_; }
+  [[nodiscard]] bool has_queued() const;
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
   /// The first call makes it, and ticks then signal its targets too. For any thread, but one at a time.
@@ -113,8 +113,9 @@ class Ticker final : public Machine {
   /// kNever from Host::on_due until end_tick.
   Time due_;
   Time bin_ends_ = kNever;
+  /// For how long the latest tick waited for a core in real time.
+  Duration waited_{};
   bool is_silent_ = false;
-  bool has_queued_ = false;
   /// It has had a spray's adds.
   bool has_thinned_ = false;
   /// Ticks have lately waited for a core.

@@ -29,4 +29,7 @@ mutant(reordering_ignored JitterHoldsNothingBackAndCausesFewResends P10 exact/re
        "now - reordered_at_ < kReorderingRemembered" "false")
 
 # A full host.
-mutant(backlog_keeps_the_core ASpraysBacklogGivesWayWhileTicksWaitForACore P10 nodes/ticker.cpp "has_queued_ &&" "false &&")
+mutant(backlog_keeps_the_core ASpraysBacklogGivesWayWhileTicksWaitForACore P10 nodes/ticker.cpp
+       "waited_ > kLongestWaitOfBacklog" "false")
+mutant(drain_keeps_the_core ASpraysBacklogStillGivesWayWhenTheSprayIsOver P10 nodes/ticker.cpp
+       "is_heavy ? 0 : kFramesOfLightTick" "is_heavy ? 0 : SIZE_MAX")

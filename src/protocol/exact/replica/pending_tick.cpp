@@ -1,6 +1,7 @@
 #include "protocol/exact/replica/pending_tick.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <tuple>
 #include <utility>
@@ -19,6 +20,8 @@ constexpr double kLeastTopicBurst = 8;
 constexpr std::size_t kUsualEntriesInFrame = 256;
 /// Counts that are added between ticks wait for the next to say how much room there is.
 constexpr std::size_t kRoomBetweenTicks = 1024;
+/// Only the part that is used takes memory.
+constexpr std::size_t kLeastDrainedRoom = std::size_t{1} << 16U;
 constexpr std::size_t kMostBytesFetched = 2048;
 /// A switch maps about this many topics when it starts.
 constexpr std::size_t kTopicsMappedAtStart = 500;
@@ -229,8 +232,11 @@ void PendingTick::take_held(const Piece& model, std::size_t end, std::vector<Pie
   Variable& variable = variables_[model.variable];
   std::vector<Entry>& drained = variable.drained;
   drained.clear();
-  // The pieces point into it, so it must not move.
-  drained.reserve(std::min(variable.held.size(), (end - std::min(end, pieces.size())) * kMaxBlockEntries));
+  // The pieces point into it, so it must not move. Each larger one is fresh memory, so it grows in few steps.
+  if (const std::size_t most = std::min(variable.held.size(), (end - std::min(end, pieces.size())) * kMaxBlockEntries);
+      most > drained.capacity()) {
+    drained.reserve(std::max(std::bit_ceil(most), kLeastDrainedRoom));
+  }
   std::size_t used = 0;
   for (std::size_t ahead = 2 * kUsualEntriesInFrame; pieces.size() < end;) {
     const std::size_t waiting = drained.size() - used;

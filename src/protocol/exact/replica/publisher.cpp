@@ -169,11 +169,11 @@ void Publisher::publish_early(Time now) {
   }
 }
 
-void Publisher::begin_tick(Time due, Time now, bool gives_way) {
+void Publisher::begin_tick(Time due, Time now, std::size_t spared) {
   tick_due_ = due;
   const std::size_t room = may_publish() ? window_->begin_tick(now - span_begin_, now) : 0;
-  const std::size_t part = gives_way && pending_.held() > 0 ? kPartWhenGivingWay : 1;
-  pending_.prepare(is_paused_ ? 0 : (room + part - 1) / part);
+  const std::size_t part = (room + kPartWhenGivingWay - 1) / kPartWhenGivingWay;
+  pending_.prepare(is_paused_ ? 0 : std::max(part, pending_.held() > 0 ? std::min(room, spared) : room));
 }
 
 void Publisher::end_tick(Time now) {

@@ -43,9 +43,9 @@ class Publisher {
   /// A later run has taken over. Safe to repeat.
   void stop();
 
-  /// A tick's counts are added between these two calls. One that `gives_way` to the signals of its host sends only a
-  /// part of what it could of a backlog.
-  void begin_tick(Time due, Time now, bool gives_way = false);
+  /// A tick's counts are added between these two calls. To give way to the signals of its host, one
+  /// with counts held back sends only a part of what it could, though no fewer than the `spared` frames.
+  void begin_tick(Time due, Time now, std::size_t spared = SIZE_MAX);
   void end_tick(Time now);
   /// As add(), with no copy, and only between those two. The keys must rise, and the entries must outlast end_tick().
   void lend(std::uint32_t variable, std::span<const Entry> entries) { pending_.lend(variable, entries); }

@@ -82,9 +82,9 @@ void ShardedReplica::connect(const std::function<void()>& wake_keeper, const std
   }
 }
 
-void ShardedReplica::begin_tick(Time due, Time now, bool gives_way) {
+void ShardedReplica::begin_tick(Time due, Time now, std::size_t spared) {
   calls_.run();
-  tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now, gives_way); });
+  tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now, spared); });
 }
 
 void ShardedReplica::end_tick(Time now) {

@@ -32,7 +32,7 @@ class ShardedReplica final : public Multiplexer {
   ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now);
 
   /// A tick's counts are added between these two calls, and the next poll sends them. See Publisher::begin_tick.
-  void begin_tick(Time due, Time now, bool gives_way = false);
+  void begin_tick(Time due, Time now, std::size_t spared = SIZE_MAX);
   void end_tick(Time now);
   /// In their place, where the Ticker is another thread's: the next poll calls Observer::on_tick for the counts.
   void expect_tick(Time due) { tick_due_ = std::min(tick_due_, due); }

@@ -10,7 +10,7 @@
 namespace tallycast {
 
 /// A bin never reopens. If the estimate of the common time stepped back, traffic would be dated into bins that already
-/// have their own, and 0.9 times a limit would read as 1.35.
+/// have their own, and 0.9 times a limit would read as 1.35. But a lost clock shuts only those that it has surely passed.
 class TickDater {
  public:
   struct Date {
@@ -25,6 +25,7 @@ class TickDater {
     const Duration end = std::max(now.time_since_epoch() + offset_, kBin * std::int64_t{TickCounts::kMostBins});
     const std::int64_t newest = end / kBin;
     const Duration error = common.error + (offset_ - common.offset);
+    shuts_to_ = std::max(shuts_to_, end - open_part(error));
     return {.clock = {{common.era, static_cast<std::uint64_t>(end / kMicrosecond)},
                       static_cast<std::uint32_t>(std::clamp<std::int64_t>(error / kMicrosecond, 0, UINT32_MAX)),
                       common.basis,
@@ -55,8 +56,9 @@ class TickDater {
     if (is_new_era || back > timers::kTooOld) {
       // No meter has kept bins of another era, or so far ahead of its own time.
       shut_ = -1;
+      shuts_to_ = {};
     } else if (back > kMostSlewed) {
-      shut_ = std::max(shut_, ((now - passed).time_since_epoch() + offset_) / kBin);
+      shut_ = std::max(shut_, shuts_to_ / kBin);
     }
     offset_ =
         back > Duration{} && back <= kMostSlewed ? offset_ - std::min(back, passed / kSlewDivisor) : common.offset;
@@ -68,6 +70,8 @@ class TickDater {
   Time dated_ = kLongAgo;
   /// Nothing more is dated into this bin or an earlier one.
   std::int64_t shut_ = -1;
+  /// How far a step back would shut them, on the common clock.
+  Duration shuts_to_{};
 };
 
 }  // namespace tallycast

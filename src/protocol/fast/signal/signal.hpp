@@ -125,6 +125,10 @@ constexpr ClockClass class_of(Duration error) {
                                  static_cast<int>(error > kGeneralClockError));
 }
 
+/// How much of the time before a tick's end its ingress may date again. Meters thin what a lost clock has dated, until
+/// it can fall on any other traffic and do no harm.
+constexpr Duration open_part(Duration error) { return class_of(error) == ClockClass::kLost ? error : Duration{}; }
+
 /// Nodes whose files differ may number the regions differently, so a frame names one by this. It is FNV-1a.
 constexpr std::uint32_t digest_of_region(std::string_view name) {
   std::uint32_t digest = 0x811C'9DC5;
