@@ -138,11 +138,14 @@ void Detector::leave(const RateReport& report, const Judgment& judgment, Time no
     return;
   }
   // Reading a frame again takes less time than the page faults of its peaks, which all replicas would have at once.
-  if (has_room && report.received && (count + kPeaksInHead > kPeaksOfCoded || !report.brief.empty())) {
+  if (report.received && (has_room || !report.coverage) &&
+      (count + kPeaksInHead > kPeaksOfCoded || !report.brief.empty())) {
+    Judgment of_kept = judgment;
+    std::ranges::replace_if(of_kept.ids, std::not_fn(is_kept), Judgment::kCopy);
     waiting_ += kPeaksOfCoded;
-    backlog_.leave([this, now, received = report.received, judgment] {
+    backlog_.leave([this, now, received = report.received, of_kept = std::move(of_kept)] {
       received->open(opened_);
-      enter(opened_, judgment, now);
+      enter(opened_, of_kept, now);
       waiting_ -= kPeaksOfCoded;
     });
     return;

@@ -16,7 +16,7 @@ edit(old_rates_flag fast/lane/lane.cpp "now - *dated > timers::kTooOld" "false")
 mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/alerts/flags.cpp "is_flood && is_news(peak, now)" "is_flood")
 edit(backlog_is_metered fast/meter/reception.cpp "age + error <= timers::kTooOld &&" "")
 mutant(any_queue_is_path AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/signal/peer_clock.cpp "kLongestPath = 300ms" "kLongestPath = 1h")
-mutant(rates_trust_clock AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/lane/lane.cpp "peak.at - common.error" "peak.at")
+mutant(rates_trust_clock AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/rates/frames.cpp "peak.at - error" "peak.at")
 mutant(signals_trust_clock AStandingQueueFromANewNodeRaisesNoLateFlag P8 fast/meter/reception.cpp "age, arrival.common.error))" "age))")
 mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 fast/meter/reception.cpp
        "std::max(ingress.latest_end, now - timers::kTooOld), now}" "now}")

@@ -157,6 +157,22 @@ TEST(Hostile, AClockThatStepsBackCountsNoTimeTwice) {
   }
 }
 
+TEST(Hostile, AClockThatStepsBackWithinItsStatedErrorHidesNoFloodAndRaisesNone) {
+  for (const Duration step : {5ms, 9ms, 40ms, 250ms}) {
+    Rig rig;
+    const std::vector<Flow> flows{{kVictim, 0.9 * kLimit, 0ms, kForever}, {Key{8}, 2 * kLimit, 420ms, 30ms}};
+    for (Tick& tick : ticks_of({.ingresses = 1}, flows, 0ms, 800ms)) {
+      const Duration ahead = tick.end <= kStart + 400ms ? step : 0ms;
+      rig.apply({.begin = tick.begin + ahead,
+                 .end = tick.end + ahead,
+                 .arrival = tick.arrival,
+                 .entries = tick.entries,
+                 .clock_error = ahead});
+    }
+    EXPECT_THAT(rig.started, ElementsAre(testing::Field(&Alert::key, Key{8}))) << step.count();
+  }
+}
+
 TEST(Hostile, ANewEraStartsTheBinsAfresh) {
   Rig rig;
   const std::vector<Flow> crowd{{kVictim, 0.9 * kLimit, 0ms, kForever}};

@@ -195,6 +195,20 @@ TEST_F(Carpet, WhileTicksAreLateTheLargestFloodAlwaysGoesAndTheOthersTakeTurns) 
   EXPECT_EQ(seen_for_a_window.size(), kFloods + 1);
 }
 
+TEST_F(Carpet, BriefWaitsForACoreLeaveNoFloodOutButRepeatedOnesDo) {
+  for (int pause = 0; pause < 5; ++pause) {
+    now += 60ms;
+    for (int timely = 0; timely < 8; ++timely) {
+      ASSERT_EQ(carpet(10ms).bytes.size(), kFloods + 1);
+    }
+  }
+  for (int pause = 0; pause < 5; ++pause) {
+    now += 30ms;
+    tick();
+  }
+  EXPECT_LT(carpet(10ms).bytes.size(), kFloods / 4);
+}
+
 TEST_F(Carpet, SignalsAreWholeAgainSoonAfterAnyPause) {
   now += 1h;
   for (const Time end = now + 200ms; now < end;) {

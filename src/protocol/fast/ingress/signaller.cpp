@@ -49,6 +49,8 @@ constexpr std::size_t kSlicedAtOnce = 32;
 /// After a late tick, signals grow back to their full size within 19 ticks, which is before P8 holds again.
 constexpr double kLeastAfforded = 1.0 / 64;
 constexpr double kAffordedGrowth = 1.25;
+/// Leaving keys out can hide a short flood, which is worse than a late flag. So a brief wait for a core leaves none out.
+constexpr Duration kLatenessBorne = std::chrono::milliseconds(75);
 /// Heavy entries that take turns all have one in this many bins.
 constexpr std::uint32_t kBinsOfAllTurns = 128;
 
@@ -118,8 +120,10 @@ void Signaller::set_budget() {
 void Signaller::set_afforded(Duration span) {
   const Duration on_time = context_->cluster.tuning.tick;
   if (span > on_time + (kBin * std::int64_t{kBinsInSlice})) {
-    afforded_ = std::max(afforded_ * on_time / span, kLeastAfforded);
+    overdue_ = std::min(overdue_ + span - on_time, 2 * kLatenessBorne);
+    afforded_ = overdue_ > kLatenessBorne ? std::max(afforded_ * on_time / span, kLeastAfforded) : afforded_;
   } else if (span <= on_time + kBin) {
+    overdue_ = std::max(overdue_ - on_time, Duration{});
     afforded_ = std::min(afforded_ * kAffordedGrowth, 1.0);
   }
 }

@@ -149,6 +149,8 @@ class Signaller {
   float heavy_ = 0;
   /// The part of their frames' room that a tick's entries may take. It is under 1 while ticks are late.
   double afforded_ = 1;
+  /// By how much ticks have been late, less the timely ticks since.
+  Duration overdue_{};
   TickDater dater_;
   std::uint64_t newest_bin_ = 0;
   std::uint64_t ticks_ = 0;

@@ -238,7 +238,7 @@ Duration Reception::allow_for_clock(Piece& piece, Duration error) {
 bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
   const std::uint64_t number = signal.tick.number;
   const Time begin = common_begin(signal);
-  const bool overlaps = begin < ingress.counted_to - kMostOverlap;
+  const bool overlaps = begin < (signal.run == ingress.run ? ingress.shut_to : ingress.counted_to) - kMostOverlap;
   // What passed at the beginning of a very long tick is too old to be in its signal.
   if (overlaps || microseconds(signal.tick.span_us) > kLongestSeen) {
     ingress.gap.note(std::max<Duration>(microseconds(signal.tick.span_us), kBin), arrival.now);
@@ -264,7 +264,10 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
   ingress.newest = number;
   ingress.first = std::max(ingress.first, overlaps ? number + 1 : number - std::min(number, kTicksKept - 1));
   ingress.earlier_from = overlaps ? kNever : ingress.earlier_from;
-  ingress.counted_to = overlaps ? ingress.counted_to : std::max(ingress.counted_to, common_end(signal));
+  if (!overlaps) {
+    ingress.counted_to = std::max(ingress.counted_to, common_end(signal));
+    ingress.shut_to = std::max(ingress.shut_to, common_end(signal) - open_part(microseconds(signal.clock.error_us)));
+  }
   ingress.latest_end = own_end(signal, arrival);
   ingress.worst_cut = std::max(ingress.worst_cut, std::exchange(ingress.cut, {}).share());
   return !overlaps;
@@ -333,7 +336,7 @@ void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalA
 void Reception::forget_times() {
   for (Ingress& ingress : ingresses_) {
     ingress.run = 0;
-    ingress.counted_to = kLongAgo;
+    ingress.counted_to = ingress.shut_to = kLongAgo;
   }
 }
 

@@ -118,6 +118,8 @@ class Reception {
     /// The latest end of a tick that counted: on the common clock, and on this node's.
     Time counted_to = kLongAgo;
     Time latest_end = kLongAgo;
+    /// The first of those, less what a lost clock has left open to later ticks of the same run.
+    Time shut_to = kLongAgo;
     /// No tick before `first` counts unless it began after this, on the common clock.
     Time earlier_from = kLongAgo;
     Duration clock_error{};
