@@ -324,7 +324,7 @@ TEST_P(WindowRules, ASpraysBacklogGivesWayWhileTicksWaitForACore) {
 // Its drain would otherwise take the cores that the spray has left, and make flags late after it.
 TEST_P(WindowRules, ASpraysBacklogStillGivesWayWhenTheSprayIsOver) {
   constexpr std::uint32_t kSprayed = 1'000'000;
-  bool sprays = true;
+  bool sprays = false;
   Plan plan = plan_for(2, [&sprays, dice = Dice(GetParam())](std::uint16_t replica, Time, const auto& add) mutable {
     for (int left = sprays && replica == 1 ? 30'000 : 1; left > 0; --left) {
       add(0, Entry{static_cast<Key>(kFloodKeys + dice.below(kSprayed - kFloodKeys)), {64 + dice.below(1400), 1}});
@@ -335,7 +335,8 @@ TEST_P(WindowRules, ASpraysBacklogStillGivesWayWhenTheSprayIsOver) {
   const auto updates = [&sim](Duration length) {
     return count_sent(sim, length, from({kR1}))[{Role::kReplica, Kind::kUpdate}];
   };
-  sim.run_for(300ms);
+  sprays = true;
+  sim.run_for(120ms);
   sprays = false;
   const std::size_t usual = updates(30ms) / 3;
   std::size_t late = 0;

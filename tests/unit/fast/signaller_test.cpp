@@ -411,6 +411,16 @@ TEST_F(Signals, NoBinReopensWhenTheCommonTimeStepsBack) {
   }
 }
 
+TEST_F(Signals, BinsReopenAsFarBackAsALostClockSaidThatItMightErr) {
+  common.error = 300ms;
+  tick();
+  common.offset -= 250ms;
+  common.error = 0ms;
+  tick();
+  add_at(now + 2ms, {100'000, 100});
+  EXPECT_TRUE(tick().bytes.contains(Key{7}));
+}
+
 TEST_F(Signals, CountsThatWerePublishedByACallAreSignalledAndNotPublishedAgain) {
   signaller.add(0, std::array{Entry{Key{7}, {30'000, 3}}, Entry{Key{8}, {1, 1}}}, {now, now}, Lanes::kFastOnly);
   EXPECT_TRUE(is_near(tick(std::array{Entry{Key{7}, {10'000, 1}}}).bytes.at(Key{7}), 40'000));
