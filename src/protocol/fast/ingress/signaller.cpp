@@ -49,7 +49,8 @@ constexpr std::size_t kSlicedAtOnce = 32;
 /// After a late tick, signals grow back to their full size within 19 ticks, which is before P8 holds again.
 constexpr double kLeastAfforded = 1.0 / 64;
 constexpr double kAffordedGrowth = 1.25;
-/// Leaving keys out can hide a short flood, which is worse than a late flag. So a brief wait for a core leaves none out.
+/// Leaving keys out can hide a short flood, which is worse than a late flag. So a brief wait for a core leaves none
+/// out.
 constexpr Duration kLatenessBorne = std::chrono::milliseconds(75);
 /// Heavy entries that take turns all have one in this many bins.
 constexpr std::uint32_t kBinsOfAllTurns = 128;

@@ -10,7 +10,8 @@
 namespace tallycast {
 
 /// A bin never reopens. If the estimate of the common time stepped back, traffic would be dated into bins that already
-/// have their own, and 0.9 times a limit would read as 1.35. But a lost clock shuts only those that it has surely passed.
+/// have their own, and 0.9 times a limit would read as 1.35. But a lost clock shuts only those that it has surely
+/// passed.
 class TickDater {
  public:
   struct Date {
