@@ -78,7 +78,7 @@ class InterfaceSource final : public Source {
   }
   void tend() override {
     renamed_ = renamed_ || interface_index(interface_) != index_ || interface_index(device_) != index_;
-    is_removed_ = is_removed_ || (!renamed_ && !capture_.is_attached());
+    is_removed_ = is_removed_ || (!renamed_ && capture_.is_outdated());
     is_behind_xdp_ = capture_.is_behind_xdp();
     const Underlay way = way_to(index_);
     const PortDrops::Losses losses = port_drops_.look(index_, way.possible, capture_.is_at_tc());
@@ -249,13 +249,12 @@ class InterfaceSource final : public Source {
   }
 
   void add_notes(std::vector<Trouble>& troubles) const {
-    if (!capture_.why_not_as_asked().empty()) {
-      troubles.push_back(
-          {"", fmt::format("The interface {} is captured {}.", interface_, capture_.why_not_as_asked())});
-    } else if (is_behind_xdp_) {
-      troubles.push_back({"", fmt::format("What the XDP program of {} drops or redirects is not counted. Load it with "
-                                          "libxdp, and restart the replica with the capability CAP_SYS_ADMIN.",
-                                          interface_)});
+    const std::string& cause = capture_.why_no_xdp();
+    if (is_behind_xdp_) {
+      troubles.push_back({"", fmt::format("What the XDP program of {} drops or redirects is not counted, because {}.",
+                                          interface_, cause.empty() ? "the replica's own is not in XDP" : cause)});
+    } else if (capture_.lacks_xdp()) {
+      troubles.push_back({"", fmt::format("The interface {} is captured without XDP, because {}.", interface_, cause)});
     }
     if (const std::size_t rules = rules_left_out_; rules != 0 && can_drop()) {
       troubles.push_back({"", fmt::format("The interface {} has no room for {} of its rules for dropping, so their "
@@ -271,7 +270,7 @@ class InterfaceSource final : public Source {
     if (is_gone_) {
       return "it has disappeared";
     }
-    return renamed_ ? "it was renamed or deleted" : "its program was removed";
+    return renamed_ ? "it was renamed or deleted" : "a program was removed from it";
   }
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {

@@ -7,14 +7,12 @@ namespace tallycast::ingest {
 
 ChosenTap::ChosenTap(const TappedPort& port, Tunnel tunnel, CaptureWay way) : index_(port.index()) {
   remove_dead_xdp_programs(index_);
-  if (way == CaptureWay::kXdp || (way == CaptureWay::kAuto && has_xdp_program(index_))) {
-    const std::string cause = try_hook(port, tunnel, Hook::kXdp);
-    is_in_xdp_ = cause.empty();
-    if (!is_in_xdp_) {
-      why_not_as_asked_ = (has_xdp_program(index_) ? "without what its XDP program drops or redirects, because "
-                                                   : "without XDP, because ") +
-                          cause;
-    }
+  const bool has_other = has_xdp_program(index_);
+  if (way == CaptureWay::kXdp || (way == CaptureWay::kAuto && has_other)) {
+    why_no_xdp_ = try_hook(port, tunnel, Hook::kXdp);
+    is_in_xdp_ = why_no_xdp_.empty();
+    lacks_xdp_ = !is_in_xdp_ && way == CaptureWay::kXdp;
+    awaits_xdp_ = lacks_xdp_ && has_other;
   }
   if (way == CaptureWay::kRing) {
     why_no_drops_ = R"(its [[input]] has capture = "ring")";
@@ -44,6 +42,8 @@ std::size_t ChosenTap::drop(const DropTable& table) {
   return why_no_drops_.empty() ? buffers_->drop(table) : table.rules.size();
 }
 
-bool ChosenTap::is_attached() const { return buffers_ == nullptr || buffers_->is_attached(); }
+bool ChosenTap::is_outdated() const {
+  return (buffers_ != nullptr && !buffers_->is_attached()) || (awaits_xdp_ && !has_xdp_program(index_));
+}
 
 }  // namespace tallycast::ingest

@@ -21,12 +21,15 @@ class ChosenTap {
   [[nodiscard]] Tap& tap() const { return *tap_; }
   /// The rest is for any one thread, while another reads the tap. This returns how many rules have no effect.
   std::size_t drop(const DropTable& table);
-  [[nodiscard]] bool is_attached() const;
+  /// Its program has been removed, or the one that kept it from XDP.
+  [[nodiscard]] bool is_outdated() const;
   [[nodiscard]] bool is_at_tc() const { return buffers_ != nullptr && !is_in_xdp_; }
   /// Another's XDP program gets each frame first.
   [[nodiscard]] bool is_behind_xdp() const { return !is_in_xdp_ && has_xdp_program(index_); }
-  /// As in "without XDP, because ...". Empty if nothing is amiss.
-  [[nodiscard]] const std::string& why_not_as_asked() const { return why_not_as_asked_; }
+  /// It was asked for.
+  [[nodiscard]] bool lacks_xdp() const { return lacks_xdp_; }
+  /// Empty unless it has tried, and failed.
+  [[nodiscard]] const std::string& why_no_xdp() const { return why_no_xdp_; }
   /// Empty if it can drop.
   [[nodiscard]] const std::string& why_no_drops() const { return why_no_drops_; }
 
@@ -39,7 +42,9 @@ class ChosenTap {
   /// The same, or null for rings.
   RecordBuffers* buffers_ = nullptr;
   bool is_in_xdp_ = false;
-  std::string why_not_as_asked_;
+  bool lacks_xdp_ = false;
+  bool awaits_xdp_ = false;
+  std::string why_no_xdp_;
   std::string why_no_drops_;
 };
 

@@ -181,7 +181,7 @@ class XdpHook final : public KernelHook {
     }
     const XdpPrograms others = xdp_programs_of(index);
     if (others && xdp_multiprog__is_legacy(others.get())) {
-      throw Error("the interface has an XDP program that does not share it through libxdp's dispatcher");
+      throw Error("another XDP program has the interface to itself, with no dispatcher of libxdp's");
     }
     xdp_program* const made = xdp_program__from_bpf_obj(object_.get(), "xdp");
     checked_bpf(static_cast<int>(libxdp_get_error(made)), "its program cannot be read");

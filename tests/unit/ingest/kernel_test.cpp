@@ -425,8 +425,21 @@ TEST_F(DroppingInterface, SaysThatAnXdpProgramWhichItCannotJoinComesFirst) {
   EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched == 3; }));
   EXPECT_TRUE(other.is_attached());
   // With no file system for BPF, or a kernel that refuses extensions, libxdp has no dispatcher.
-  const bool is_shared = process::Child({"/bin/sh", "-c", ip_program + " -d link show near | grep -q xdp_dispatcher"}).wait(std::chrono::seconds(30)) == 0;
-  EXPECT_NE(testing::Value(troubles_of(*source), testing::Contains(testing::HasSubstr("without what its XDP"))), is_shared);
+  const bool is_shared = process::Child({"/bin/sh", "-c", ip_program + " -d link show near | grep -q xdp_dispatcher"})
+                             .wait(std::chrono::seconds(30)) == 0;
+  EXPECT_NE(testing::Value(troubles_of(*source), testing::Contains(testing::HasSubstr("drops or redirects"))),
+            is_shared);
+}
+
+TEST_F(DroppingInterface, StopsWarningOfAnXdpProgramThatIsGoneAndTakesItsPlaceIfAsked) {
+  for (const CaptureWay way : {CaptureWay::kAuto, CaptureWay::kXdp}) {
+    const RecordBuffers other(interface_index("near"), Tunnel::kNone, Hook::kXdp);
+    const auto source = open_interface("near", {}, false, {}, way);
+    ASSERT_TRUE(ip({"set", "near", "xdp", "off"}));
+    source->tend();
+    EXPECT_THAT(troubles_of(*source), testing::Not(testing::Contains(testing::HasSubstr("drops or redirects"))));
+    EXPECT_TRUE(way == CaptureWay::kAuto || source->lost());
+  }
 }
 
 TEST_F(DroppingInterface, IsLostOnceItsXdpProgramIsRemoved) {
@@ -435,7 +448,7 @@ TEST_F(DroppingInterface, IsLostOnceItsXdpProgramIsRemoved) {
   EXPECT_FALSE(source->lost());
   ASSERT_TRUE(ip({"set", "near", "xdp", "off"}));
   source->tend();
-  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::HasSubstr("its program was removed")));
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::HasSubstr("a program was removed")));
 }
 
 TEST_F(DroppingInterface, SignalsAFloodThatItHadNoRoomForButAddsItToNoTotal) {
