@@ -98,6 +98,27 @@ TEST_P(MapSums, OnlyTheWitnessThatIsNearestToAllSends) {
   EXPECT_EQ(senders, std::set{kW1});
 }
 
+TEST_P(MapSums, AProofThatWaitsForTwoRepairsBringsNoSecondSender) {
+  SumsOnAMap sim(GetParam(), 0);
+  sim.run_for(1s);
+  std::set<NodeId> senders;
+  sim.world.fabric.drop([&senders](const Packet& packet) {
+    if (packet.kind() == Kind::kRollup && role_of(packet.from) == Role::kWitness) {
+      senders.insert(packet.from);
+    }
+    return false;
+  });
+  sim.run_for(sums::kRollupInterval + 100ms);
+  ASSERT_EQ(senders.size(), 1U);
+  for (int stall = 0; stall < 4; ++stall) {
+    const Fabric::RuleId cut = sim.world.fabric.drop(to({*senders.begin()}) & of_kind({Kind::kDisk}));
+    sim.run_for(400ms);
+    sim.world.fabric.lift(cut);
+    sim.run_for(700ms);
+  }
+  EXPECT_EQ(senders.size(), 1U);
+}
+
 TEST_P(MapSums, ARegionCatchesUpAfterACutBySharingWholeRollups) {
   SumsOnAMap sim(GetParam());
   sim.cut = kSingapore;

@@ -62,6 +62,8 @@ class RollupMaker {
   void want_whole(Duration waited, Time now);
   /// The share of lost pages that the next rollup should survive.
   [[nodiscard]] double loss_to_survive() const;
+  /// A sender whose proof is older than this, or has stood still for longer, is replaced.
+  [[nodiscard]] Duration longest_lag(Time now) const;
   [[nodiscard]] bool is_on_schedule(Time now) const;
   void watch_traffic(const Feed::Situation& situation, Time now);
   [[nodiscard]] bool has_outgrown_base() const;

@@ -30,6 +30,7 @@ class PagePool {
   }
 
   [[nodiscard]] std::size_t chunks() const { return chunks_.size(); }
+  [[nodiscard]] std::size_t free_chunks() const { return free_.size(); }
   Lease take() {
     if (free_.empty()) {
       return std::make_unique_for_overwrite<Chunk>();

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMostOverdue = sums::kNap;
 /// All replicas on one machine start folding in the same instant, so each spreads what it has to fold over this long.
 constexpr Duration kFolding = 12 * sums::kRollupInterval;
+/// When the pool is nearly empty. That is about 0.2 ms of work for a train of pages.
+constexpr std::size_t kSegmentsForChunk = 2;
 
 /// One rollup is arriving, one is the latest and one is being folded. When nearly all keys are busy, each takes nearly
 /// four bytes in each. More keys than these are seldom all busy.
@@ -69,6 +71,7 @@ void RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
   } else if (!adopted_.empty() && adopted_.back().from_digest == head.from_digest) {
     // With or without the earlier one folded in, a segment lies between this one's two vectors.
     adopted_.pop_back();
+    cursor_ = adopted_.empty() ? 0 : cursor_;
     for (std::uint64_t& next : unfolded_) {
       next = std::min(next, end());
     }
@@ -164,16 +167,27 @@ Duration RolledTotals::pause() const {
   return std::chrono::duration_cast<Duration>(kFolding * room * room * share_of_oldest) / std::ssize(taken_);
 }
 
+void RolledTotals::fold_next() {
+  fold(cursor_, dropped_ + 1);
+  if (++cursor_ == taken_.size()) {
+    adopted_.pop_front();
+    ++dropped_;
+    cursor_ = 0;
+  }
+}
+
 void RolledTotals::work(Time now) {
   fold_due_ = std::max(fold_due_, now - (adopted_.size() > 1 ? kMostOverdue : Duration{}));
   while (adopted_.size() > 1 && fold_due_ <= now) {
-    fold(cursor_, dropped_ + 1);
     fold_due_ += pause();
-    if (++cursor_ == taken_.size()) {
-      adopted_.pop_front();
-      ++dropped_;
-      cursor_ = 0;
-    }
+    fold_next();
+  }
+}
+
+void RolledTotals::spare_pool(bool whole_comes) {
+  // A rollup's memory comes back only after its last segment, so the last chunks each pay for a few.
+  while (adopted_.size() > (whole_comes ? 0 : 1) && kSegmentsForChunk * pool_.free_chunks() < taken_.size() - cursor_) {
+    fold_next();
   }
 }
 

@@ -47,6 +47,9 @@ class RolledTotals {
   std::span<const Counts> read(std::size_t segment);
   /// Folds the segments whose turn has come. Call at least once in sums::kNap.
   void work(Time now);
+  /// Call before a page is kept. Fresh memory costs far more than folding does, so as the pool runs out, this folds the
+  /// rollups that wait for that. While a whole rollup comes, which needs more room, that includes the latest.
+  void spare_pool(bool whole_comes);
 
   /// The added variables that it takes, even if it does not take all. Set these before it has any totals.
   std::bitset<kMaxVariables> added;
@@ -64,6 +67,8 @@ class RolledTotals {
   [[nodiscard]] Duration pause() const;
   void make_room(std::uint32_t variable, Key key);
   void drop_adopted();
+  /// Folds the oldest rollup into one more segment, and drops it after the last.
+  void fold_next();
   /// Up to the rollup with this number.
   void fold(std::size_t segment, std::uint64_t end);
   [[nodiscard]] std::uint64_t end() const { return dropped_ + adopted_.size(); }

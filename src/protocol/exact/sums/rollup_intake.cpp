@@ -120,6 +120,7 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
     const bool only_whole = is_for_catching_up(frame);
     Assembly* const assembly =
         open(frame.sender(), {page.rollup, page.pages, page.head_pages, page.spares}, only_whole, now);
+    totals_->spare_pool(needs_whole_);
     if (assembly == nullptr || !assembly->rollup.keep(page.index, frame.bytes())) {
       ++context_->metrics.dropped_duplicate;
       return;
