@@ -29,6 +29,12 @@ constexpr double kLossRemembered = 0.75;
 constexpr double kPagesServedPerSecond = 50'000;
 /// How long the sender that it follows may take to bring its next rollup.
 constexpr Duration kNextRollup = sums::kRollupInterval + sums::kStalled;
+/// Polls are a nap apart. After this long, the pages that waited for it may have overflowed their queue.
+constexpr Duration kStandstill = std::chrono::milliseconds(600);
+/// By then it has heard of all rollups that were sent meanwhile.
+constexpr Duration kAfterStandstill = 3 * sums::kLongestSending;
+/// Fetching so many is little work even for a full host.
+constexpr std::uint32_t kMostFetchedAfterStandstill = 512;
 
 /// A key takes at most 21 bytes, and a head has at most 65,535 pages.
 constexpr std::size_t kMostPages = (kMaxKeys / 16) + UINT16_MAX;
@@ -419,6 +425,23 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
   return next;
 }
 
+/// Its host is most likely full, and those of its peers too. Fetching one rollup after another would keep them so,
+/// and take seconds. One multicast of a whole rollup serves all who are behind, however much each has missed.
+void RollupIntake::skip_missed(Time now) {
+  resumed_at_ = now - kStandstill > std::exchange(polled_at_, now) ? now : resumed_at_;
+  if (now - resumed_at_ > kAfterStandstill || !totals_->takes_all()) {
+    return;
+  }
+  for (auto next = assemblies_.begin(); next != assemblies_.end();) {
+    const auto one = next++;
+    const std::uint32_t pages = one->rollup.pages();
+    const std::size_t lacking = one->head ? one->missing.size() : pages - std::min(one->arrived, pages);
+    if (!one->only_whole && !one->was_given_up && one->sealed <= now && lacking > kMostFetchedAfterStandstill) {
+      close(one);
+    }
+  }
+}
+
 void RollupIntake::give_up_stalled(Duration of_link, Time now) {
   for (Assembly& assembly : assemblies_) {
     const Duration timeout = timeout_of(assembly, of_link);
@@ -459,6 +482,7 @@ Time RollupIntake::poll(Duration timeout, bool is_starved, Time now) {
   if (std::exchange(unsettled_, false)) {
     settle(now);
   }
+  skip_missed(now);
   // The whole one gets the room that the others leave.
   Assembly* const coming = whole();
   Time next = fetch_chain(coming, timeout, is_starved || adopted_at_ == kLongAgo, now);

@@ -130,6 +130,8 @@ class RollupIntake {
   [[nodiscard]] static bool is_advancing(const Assembly& assembly, Duration timeout, Time now);
   /// Fetches what leads on from its own vector, or else from that of `whole`.
   Time fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now);
+  /// After it has stood still, it leaves the rollups that it has largely missed to a later one or to a whole one.
+  void skip_missed(Time now);
   void give_up_stalled(Duration of_link, Time now);
 
   Context* context_;
@@ -144,6 +146,9 @@ class RollupIntake {
   bool unsettled_ = false;
   Time adopted_at_ = kLongAgo;
   Time page_at_ = kLongAgo;
+  /// Its last poll, and the last that came after it had stood still.
+  Time polled_at_ = kNever;
+  Time resumed_at_ = kLongAgo;
   /// When a switch last brought a page.
   Time multicast_at_ = kLongAgo;
   /// The sender of the last one adopted.
