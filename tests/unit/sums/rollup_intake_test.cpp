@@ -116,10 +116,13 @@ class LostPages : public testing::Test {
     for (const Segment& segment : segments.all()) {
       draft.add(segment.lane, std::vector(std::exchange(lost_pages, 0), Buffer(8)));
     }
-    Rollup rollup = draft.sign(maker.context, totals.pool(), from == 0).value();
-    intake.on_page(rig::kSwitch, Frame(rollup.frame(0)), now);
+    std::optional<Rollup> rollup;
+    while (!rollup) {
+      rollup = draft.sign(maker.context, totals.pool(), from == 0);
+    }
+    intake.on_page(rig::kSwitch, Frame(rollup->frame(0)), now);
     intake.poll(5ms, false, now);
-    return rollup.id();
+    return rollup->id();
   }
   /// Whom it asks for each rollup in that time. Nobody answers.
   std::map<std::uint64_t, std::set<NodeId>> asked_in(Duration length) {
@@ -184,6 +187,23 @@ TEST_F(LostPages, ARollupThatListsNoStreamCallsForOneWholeRollupOnly) {
   EXPECT_FALSE(intake.needs_whole()) << "when it comes again";
   bring(kSecond, 9, 9, 0);
   EXPECT_TRUE(intake.needs_whole()) << "for one that is truly ahead";
+}
+
+TEST_F(LostPages, AfterAStandstillAWholeRollupTakesThePlaceOfALongFetch) {
+  now += 1s;
+  bring(kFirst, 5, 7, 600);
+  EXPECT_TRUE(asked_in(100ms).empty());
+  EXPECT_FALSE(intake.needs_whole()) << "the next may have the same base";
+  bring(kFirst, 7, 9, 0);
+  EXPECT_TRUE(intake.needs_whole());
+}
+
+TEST_F(LostPages, AShortFetchFollowsAStandstillAndALongOneAnyOtherLoss) {
+  now += 1s;
+  const std::uint64_t few = bring(kFirst, 5, 7, 100);
+  EXPECT_TRUE(asked_in(4s).contains(few));
+  const std::uint64_t many = bring(kFirst, 5, 8, 600);
+  EXPECT_TRUE(asked_in(100ms).contains(many));
 }
 
 }  // namespace
