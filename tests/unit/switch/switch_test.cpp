@@ -71,6 +71,8 @@ class Switch : public testing::Test {
     rig::Peer node(cluster, replica(index));
     Hello hello{1, now.time_since_epoch().count(), subscription_for(node.context, interest, groups)};
     hello.subscription.add(own);
+    // No two frames then share a datagram.
+    hello.route_bytes = 0;
     machine.receive(replica(index), node.frame(hello), now);
     ASSERT_EQ(Frame(self.take().at(0).bytes).kind(), Kind::kWelcome);
   }
@@ -152,6 +154,11 @@ TEST_F(Switch, APublisherHearsOnlyTheAcknowledgmentsOfItsBlock) {
 
 TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
   subscribe(1, Interest::kDigestsOnly);
+  subscribe(2, Interest::kDigestsOnly, {}, OwnTopicSet{}.set(own_index(rollup_topic(false, 3))));
+  // They wait only while pages are leaving.
+  machine.receive(kWitness, server.sign(Kind::kRollup, Buffer(16), rollup_topic(false, 3)), now);
+  ASSERT_EQ(deliveries().count({2, Kind::kRollup}), 1U);
+  const std::uint64_t before = metrics.trains_sent;
   const Time first = now;
   for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
     const NodeId witness = rig::witness(index);
@@ -159,7 +166,7 @@ TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
     EXPECT_EQ(machine.poll(now), first + Batches(self.context).patience());
   }
   EXPECT_EQ(deliveries().count({1, Kind::kDigest}), kWitnesses);
-  EXPECT_EQ(metrics.trains_sent, 1U);
+  EXPECT_EQ(metrics.trains_sent, before + 1);
 }
 
 TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
