@@ -56,8 +56,8 @@ void RollupMaker::want_whole(Duration waited, Time now) {
   }
 }
 
-/// Under load, a far witness often has to fetch a second lost update before it has the first. A takeover would not help,
-/// and each costs every replica a part of a rollup twice.
+/// Under load, a far witness often has to fetch a second lost update before it has the first. A takeover would not
+/// help, and each costs every replica a part of a rollup twice.
 Duration RollupMaker::longest_lag(Time now) const { return sums::kStalled + (2 * slack(now)); }
 
 /// Its totals were current at the cut, and the rollup is being made, is getting through, or has got through.
@@ -65,8 +65,7 @@ bool RollupMaker::is_on_schedule(Time now) const {
   const Lane& lane = lanes_[0];
   const bool is_going = lane.draft || (lane.sender.busy() ? lane.sender.is_heard(now) : lane.sender.sent().multicast);
   const Duration allowed = lane.busy() ? 2 * sums::kLongestSending : sums::kRollupInterval;
-  return rota_.leading() && is_going && sent_cut_at_ - sent_proven_ < longest_lag(now) &&
-         now - sent_cut_at_ < allowed;
+  return rota_.leading() && is_going && sent_cut_at_ - sent_proven_ < longest_lag(now) && now - sent_cut_at_ < allowed;
 }
 
 void RollupMaker::on_reply(std::size_t witness, const Reply& reply, Time now) {
@@ -214,8 +213,7 @@ void RollupMaker::watch_traffic(const Feed::Situation& situation, Time now) {
 
 Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situation, bool updates_wait, Time now) {
   // It was paused or cut off.
-  if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns));
-      proven_ - before > longest_lag(now)) {
+  if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns)); proven_ - before > longest_lag(now)) {
     rota_.step_back(now);
     abandon_sending();
   }
