@@ -22,7 +22,9 @@ These are µs in a taker's tick, by the functions that each change touches.
 | One copy of a train for a sender's ports | 79 | 59 | This is sending and receiving four trains, by themselves. In a backlog, clearing fresh pages had taken the switch 86 to 117, and now takes 21. |
 | Large trains are received into one buffer | 59 | 53 | The kernel copies a train past the caches, unless they hold its place already. |
 | Filling trunks in each sender's order | 160 datagrams a tick | 146 | A batch now seldom needs a second train. No update of a tick overtakes another any more, which had sent it through the map of early updates. |
-| One turn in a tick on a full host, and readers who take a turn | | | Not timed apart. With 280 takers on 28.7 cores, 0.995 of the reads were fresh. |
+| One turn in a tick on a full host | | | It was not timed apart. |
+| A reader takes the turn that its stale answer lacks | 0.9947 fresh | 0.9998 | That is with 280 takers, on 28.7 and 26.5 cores, so a quicker host did part of it. |
+| The tick leaves before the merge, and a thread that lost its core trusts no timer | 7,975 resends in 5 s | 38 | A starved taker resent what lay in its own socket, and left its switch, which doubled the trains. |
 
 A [first try at shared pages](light-stream.md) lost, because eight threads looked up and counted the pages of one file. Here each sender has its own pipe, and `tee` passes on references with no lookup.
 
@@ -47,8 +49,14 @@ The last is quickest here. But its parts take 2 MiB of a cache that 16 threads s
 With 280 takers the first thread took 592 µs: 141 to decode, queue and add, 52 to decrypt, 109 in the kernel, and the rest in some sixty functions of under 22 each.
 The fast thread took 142, readers 38, and the switches 99. While floods run, real-time threads leave the 400 first threads about 16 cores, which is 400 µs each.
 
-Past saturation a taker reads its acknowledgments late, so its credit shrinks and it sends full frames. That keeps most entries flowing, but a delivery then has three ticks in it, and deliveries fall to a third at once.
-Half of the cores cannot carry 0.4 of the deliveries, since the fast lane, the switches and the witnesses take about 14 by themselves.
+Past saturation a taker takes up several ticks in one turn, so it sends fewer and fuller updates. With 400 takers, two runs carried 11.7 and 8.8 million deliveries, with 94% and 89% of the entries saved in time.
+On 16 cores it still collapses, to 1.0 million, though it misses no flood. The fast lane, the switches and the witnesses take about 12 cores by themselves.
+
+`lossy` was 0.15 fresh, before takers asked a witness for small losses. Its fast threads took 9.6 cores and its switches 4.4. With about three frames in a datagram it can no longer lose the million datagrams that it expects.
+`dense-100` was 0.9994 fresh with its whole load, but timed turns put its apply p99 at 16 ms, where it expects 5. The first 12 s of `failover` met its expectations, at 0.995 fresh.
+The first 14 s of `eviction` were 0.97 fresh, and lacked only the count of evictions of a whole run.
+
+A small read beside 5 million adds a second had a p99 of 0.5 to 0.7 ms. The worst of each second were 0.9, 1.2, 3.2 and 4.3 ms. The first thread lets readers in between trains, but not while it sorts and codes its own tick.
 
 ## Not built
 

@@ -130,9 +130,9 @@ class Observer {
   /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
   [[nodiscard]] virtual bool works_with_sums() const { return false; }
   /// If this is true of all its observers, a replica that takes no updates calls on_published, on_saved and on_turn
-  /// on the real-time thread that publishes, still one at a time, which saves a wake-up in each tick.
-  /// It is off because those must then never wait, and call nothing of the replica: turn it on if they do not.
-  /// See journal/one-owner.md.
+  /// on the real-time thread that publishes, which saves a wake-up in each tick. One that takes many may call them on a
+  /// thread that reads, which keeps answers fresh. Calls still come one at a time. It is off because they must then
+  /// never wait, and call nothing of the replica: turn it on if they do not. See journal/one-owner.md.
   [[nodiscard]] virtual bool is_prompt() const { return false; }
   /// Ends each turn of the replica's loop: at least once a tick, and after every batch of updates.
   virtual void on_turn(Time /*now*/) {}

@@ -85,7 +85,7 @@ TEST_P(TakerRules, AnUnsavedUpdateIsPassedOverInTheRing) {
   plan.seed = GetParam();
   Script sim(plan);
   sim.run_for(200ms);
-  const Fabric::RuleId unsaved = sim.fabric.drop(counts() & to({kW1, kW2}));
+  const Fabric::RuleId unsaved = sim.fabric.drop(updates_of(kR1) & to({kW1, kW2}));
   sim.publish(kR1);
   sim.run_for(250ms);
   EXPECT_EQ(sim.total(kR0), Counts{});

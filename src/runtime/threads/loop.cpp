@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMostLoopReceiving = 6ms;
 /// Callers who keep coming must not starve the timers either.
 constexpr Duration kMostGivingWay = 20ms;
+/// A reader leaves a longer backlog to the thread.
+constexpr Duration kMostStandingIn = 2ms;
 constexpr unsigned kFewSmallTrains = 4;
 constexpr Duration kStaleLook = 1ms;
 constexpr Duration kFreshLook = 100us;
@@ -111,7 +113,7 @@ bool Loop::stand_in() {
   Time due = kLongAgo;
   call_inside([&] {
     has_memory_for([&] {
-      Time limit = Clock::now();
+      Time limit = Clock::now() + kMostStandingIn;
       if (!receive(Queue::kUrgent, limit)) {
         due = machine_->poll(latest_ = Clock::now());
       }
@@ -134,7 +136,12 @@ Time Loop::take_turn(std::unique_lock<std::mutex>& held) {
     const absl::Cleanup end = [this] { receiving_ = nullptr; };
     receive();
   }
+  const Time received = work_->naps() ? Clock::now() : kNever;
   work_->before_poll();
+  // It has lost its core, so the answers that its timers wait for may have come.
+  if (received != kNever && Clock::now() - received > kStaleLook) {
+    end_receiving(true);
+  }
   ++metrics().turns;
   return machine_->poll(latest_ = Clock::now());
 }
@@ -267,8 +274,8 @@ bool Loop::receive() {
 }
 
 void Loop::end_receiving(bool unfinished) {
-  // Once can be a single large batch.
-  const bool backlogged = std::exchange(unfinished_, unfinished) && unfinished;
+  // Once can be a single large batch. But one that merges and has lost its core may have any answer in its socket.
+  const bool backlogged = (std::exchange(unfinished_, unfinished) || merges()) && unfinished;
   for (Context& context : work_->contexts()) {
     context.backlogged = backlogged;
   }

@@ -402,6 +402,11 @@ void ReplicaDriver::before_poll() {
     if (!fast().publishes()) {
       replica_.expect_tick(tick->due);
     }
+    // A thread that lost its core in the merge would send the tick long after it had begun to wait for the answer.
+    if (naps() && !is_frozen_) {
+      replica_.poll_ticks(Clock::now());
+      loop().flush();
+    }
   }
   if (is_frozen_) {
     fast().publishes() ? on_turn(Clock::now()) : replica_.poll_ticks(Clock::now());
