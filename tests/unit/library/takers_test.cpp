@@ -73,7 +73,8 @@ TEST_P(HeavyTaker, ReadersSeeTotalsGrowAndObserversSeeEachUpdateOnce) {
   {
     const Variable traffic = taker.variable("traffic");
     const auto reader_of = [&](std::size_t keys) {
-      return std::jthread([&, keys](const std::stop_token& stop) { keep_reading(traffic, std::vector<Key>(keys), stop); });
+      return std::jthread(
+          [&, keys](const std::stop_token& stop) { keep_reading(traffic, std::vector<Key>(keys), stop); });
     };
     // The last is long enough to make the totals stand still.
     const std::array readers{reader_of(1), reader_of(2), reader_of(20'000)};
