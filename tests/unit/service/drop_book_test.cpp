@@ -30,7 +30,7 @@ class DropBookTest : public testing::Test {
  protected:
   void use(std::string_view text) {
     configuration = std::make_shared<const Configuration>(Configuration::of(table, policing_file(text), Fit::kWhole));
-    book.set_rules(configuration, std::make_shared<const detect::RuleTable>(configuration->compiled, 20ms));
+    book.set_rules(configuration, std::make_shared<const detect::RuleTable>(configuration->compiled, 20ms), nodes);
     book.set_exempt({});
   }
 
@@ -72,6 +72,7 @@ class DropBookTest : public testing::Test {
   std::shared_ptr<const ingest::PrefixTable> table =
       act::table_of({"0.0.0.0/0", "10.0.0.0/23", "10.0.1.0/25", "10.0.2.0/23", "10.9.0.0/16"});
   std::shared_ptr<const Configuration> configuration;
+  std::set<Prefix> nodes;
   DropBook book;
   Time now{1000h};
 };
@@ -183,6 +184,31 @@ TEST_F(DropBookTest, AGroupsOwnLimitsAreADryRunWhoeverChoosesToPoliceThem) {
   }
 }
 
+TEST_F(DropBookTest, NeverDropsWhatIsSentToANode) {
+  nodes = {Prefix::parse("10.0.0.7")};
+  const std::string rules = policed_group("pps = 1000\nresponse = 'police'");
+  use(rules);
+  read({prefix("10.0.0.0/23", 2000)});
+  EXPECT_EQ(pass("10.0.0.7"), 1);
+  EXPECT_THAT(book.report(now).problems, ElementsAre(HasSubstr("10.0.0.7/32 is a node's address")));
+  use("[detect]\nallow = ['10.0.0.7']\n" + rules);
+  read({prefix("10.0.0.0/23", 2000)});
+  EXPECT_EQ(pass("10.0.0.7"), 1);
+  EXPECT_EQ(pass("10.0.0.8"), 0.5);
+}
+
+TEST_F(DropBookTest, APrefixWithTooManyHolesLeavesTheOthersTheirRoom) {
+  std::vector<Prefix> tracked{Prefix::parse("10.0.0.0/8")};
+  for (unsigned nth = 0; nth <= ingest::DropTable::kMostRules; ++nth) {
+    tracked.push_back(Prefix::parse(fmt::format("10.{}.{}.0/25", nth / 256, nth % 256)));
+  }
+  table = std::make_shared<ingest::PrefixTable>(ingest::PrefixList(tracked));
+  use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/8']\npps = 1000\nresponse = 'police'");
+  read({prefix("10.0.0.0/8", 2000), prefix("10.0.0.0/25", 2000)});
+  EXPECT_EQ(book.table(now).rules.size(), 1);
+  EXPECT_THAT(book.report(now).problems, ElementsAre(HasSubstr("separate parts")));
+}
+
 TEST_F(DropBookTest, LeavesStrangersAndUntrackedAddressesAlone) {
   use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/8']\nhost_pps = 100\nsum_pps = 1000\nresponse = 'police'\n"
       "on_sum = 'police'");
@@ -204,8 +230,8 @@ TEST_F(DropBookTest, ADryRunIsCountedApartAndChangesNothingElse) {
   }
   book.count(counts, now);
   const Json own{{"policing", book.report(now).json()}};
-  Json nodes{own, own, Json::object()};
-  const Json all = take_policing(nodes);
+  Json rows{own, own, Json::object()};
+  const Json all = take_policing(rows);
   EXPECT_EQ(all.at("dropped").at("packets"), 14);
   EXPECT_EQ(all.at("dry_run").at("packets"), 60);
   EXPECT_EQ(all.at("subjects").at(0).at("rule"), "one, host");
@@ -229,6 +255,7 @@ TEST(PolicingFields, RefusesWhatCannotWork) {
   };
   refuses("pps = 1\nthen = 'blackhole'", "needs response = \"police\"");
   refuses("response = 'police'\nthen = 'police'", "but must be \"blackhole\"");
+  refuses("response = 'police'\nthen = 'blackhole'\ndry_run = true", "would not keep `then`");
   refuses("on_sum = 'police'", "needs sum_pps");
   refuses("sum_pps = 1\non_sum = 'police'\nthen_on_sum = 'blackhole'", "a sum proves no address");
   refuses("pps = 1\ndry_run = true", "no limit is policed");
