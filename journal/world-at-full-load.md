@@ -34,7 +34,23 @@ It then kept them for 2.5 s, and their rates came for 3 s more. On the long path
 | A queue must last 80 ms to cost a replica its real time. | See [12101](bugs/12101-stall-costs-real-time.md). |
 | A far snapshot begins at half the pace of the stream, and a witness's first thread uses the real-time heap. | An empty witness caught up in 2.2 s in place of 5.1. See [12102](bugs/12102-empty-far-witness-needs-two-snapshots.md). |
 
-RESULTS
+## Results
+
+These runs also have the meters' changes. Their faults came earlier than the scenarios', so that they could be short. None had a wrong total or a false flag.
+
+| | `world`, three runs of 9 to 12 s | `continent`, 10 s | `world-faults`, 31 s |
+| --- | --- | --- | --- |
+| Faults | A switch dead for 3 s | A switch dead for 3 s | The cut and the lost core for 10 s each, the longer path for 2 s |
+| Floods missed | 0, 0, 0 | 0 | 0 |
+| Flag p99 over light, ms | 22.7, 18.2, 17.8 | 22.0 | 100 |
+| Acknowledgment p99, ms | 280, 250, 290 | 70 | |
+| Age of own totals, p99, ms | **5,948**, 1,851, **2,184** | 1,890 | |
+| Convergence, ms | **7,353**, 804, 621 | 557 | 670 |
+| Draining and catching up, ms | | | 2,078 and 3,270 |
+| Cores of switches | 5.4, 5.0, 5.0 | 3.3 | 3.1 |
+| Cores of all nodes | 30.3, 27.9, 27.9 | 23.2 | 15.4 |
+
+Misses of a scenario's bounds are in bold. The first run of `world` also counted no entries as taken in time. It and the third were being profiled, which disturbs the witnesses. The aim of 4.5 cores for the switches was missed.
 
 ## Wrong guesses
 
@@ -42,7 +58,7 @@ RESULTS
 - I took the flood of rates for repeats that overload had caused. It was the cause of the overload.
 - I expected the long paths to need more work in the exact lane. With cores to spare, it resent almost nothing.
 
-## Not built
+## Not kept, or not built
 
 | idea | why not |
 | --- | --- |
@@ -50,10 +66,11 @@ RESULTS
 | The last repeat of a rise waits for the tick. | About 0.45 cores, by estimate. But it would have to leave 10 ms sooner, and so outlast a shorter burst of loss. |
 | The pipeline sends a small batch of the exact lane itself. | A sender's wake-up costs as much as eight sends, so this would save about 0.25 cores. A rise would wait for those sends. |
 | The switches of a region end their batches together, so that a meter wakes once. | Their clocks differ by as much as a batch. |
+| Pages are sent by reference, as updates are. | It was [built](world-at-full-load.patch), and the senders took 2.70 cores against 2.66, in one run each. |
 | The sender makes the delay. | A replica would wake once for a rise, and not twice. But a switch would wake for each of its replicas' distances, and its death would lose what is in flight. |
 | A meter is not ready until its replicas have returned. | It would have hidden the start from the benchmark, and mended nothing. |
 
 ## What is left
 
-With under two cores idle, rollups fall behind and stay so. Starved first threads overrun their queues of pages, and each then fetches old rollups from its neighbours, who are starved too. One such run converged only after 7 s.
+With under two cores idle, rollups fell behind and stayed so, which [later changes](rollups-on-a-full-host.md) address.
 In one overloaded run of 0.11.0, a replica still had its first totals when the run ended, 2 s after the others had converged. That was not seen again, and not traced ([12103](bugs/12103-starved-replicas-stay-behind.md)).

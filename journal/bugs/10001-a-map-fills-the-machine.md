@@ -1,6 +1,6 @@
 # 10001. Kestrel's whole load on a map fills the machine
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -13,7 +13,12 @@ In [later runs](../runs/figures-0.11.0.md), `world` missed 51 of 146, with 16 un
 
 ## Cause
 
-It has not been profiled. Every region's meters add up the world's heavy keys in real time, no key rests on a map, and twelve switches each wake for small batches. A replica that takes a late switch for lost doubles its region's signals, which may make the overload last.
+After a cold start, every replica used all six regions and their repeats for 10 s. The benchmark's delay, the switches' threads and the meters' light keys cost the rest.
+
+## Fix
+
+See [the whole load on a map](../world-at-full-load.md) and [the meters' entry](../light-keys-on-a-map.md). Shortened runs of all three scenarios have met every bound.
+`world` still takes 28 of 32 cores, and on a slower day its replicas' own totals are over 2 s old.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 12103. On a full host, own totals converge seconds after the load has ended
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -14,6 +14,10 @@ Kind: time. Totals converged after 3 to 12 s (P3). In one run of 0.11.0 at half 
 
 A first thread that gets no core overruns its queue of pages. It then fetches each old rollup of its chain from its neighbours, 3,000 to 4,500 pages each, and asks for a whole one only seconds later. The one replica was not traced.
 
+## Fix
+
+A starved replica now [takes a shared whole rollup](../rollups-on-a-full-host.md) in place of long fetches. It has not been shown that this ends the case of the one replica.
+
 ## Test
 
-None. `world` shows it on a machine that it fills.
+`world` shows it on a machine that it fills.

@@ -25,6 +25,8 @@ constexpr Duration kRetold = 30ms;
 constexpr Duration kBeforeTrain = 1ms;
 constexpr Duration kTrainOverdue = 3 * sums::kBurstInterval / 2;
 
+Time next_lone_digest(Time sent) { return sent + timers::kLoneDigests; }
+
 /// Marks the stamps that the row lists, and returns the first that comes after all of those.
 auto mark_told(auto& seen, const DigestRow& row) {
   auto own = seen.begin();
@@ -236,7 +238,7 @@ Time Digests::review(Block& block, Time now) {
     return sums::next_beat(wanted + kBeforeTrain) - kBeforeTrain;
   }
   const Time due = has_saved && !expects_more ? now : std::min(overdue, repeat_due);
-  return is_alone_ ? std::max(due, block.sent + timers::kLoneDigests) : due;
+  return is_alone_ ? std::max(due, next_lone_digest(block.sent)) : due;
 }
 
 /// While a block has a digest in each tick, detours take every other one, so that they add none.
@@ -314,8 +316,8 @@ Time Digests::poll(const BlockDigest& head, Time now) {
   for (Block& block : blocks_) {
     if (block.has_changed && block.voice == Voice::kListening && now < block.due) {
       block.due = std::min(block.due, now + kTakeoverStep);
-    } else if (block.has_changed && is_alone_ && now < block.sent + timers::kLoneDigests) {
-      block.due = block.sent + timers::kLoneDigests;
+    } else if (block.has_changed && is_alone_ && now < next_lone_digest(block.sent)) {
+      block.due = next_lone_digest(block.sent);
     } else if (std::exchange(block.has_changed, false)) {
       block.due = review(block, now);
     }
