@@ -49,3 +49,17 @@ Counting only what the narrower limit passes would be exact, but needs a second 
 **New rules.** Renaming a group changes the ids of its limits for hosts, and nodes take up rules at different moments. The host's readings then stop while the prefix's go on, and the prefix would be charged with the host's flood. So an excess counts for 2 s after its last reading.
 
 **Limits that only overlap.** At first any two limits that could share a packet were nested, to be safe. A tester then sent fragments and SYNs to one host, and the first flood's excess hid the second whole. Now only a limit that lies wholly inside another counts as narrower.
+
+## With real packets
+
+`bench/police/measure.py`, with four ports, a limit of 20,000 pps for each host, and floods of 2 to 99 times that. These are single runs on a shared machine of 32 cores whose other work was paused.
+
+| cluster | floods | held after: p50, p99, worst | delivered in 20 ms, from 50 ms on: p1 to p99, and all | the neighbour lost |
+| --- | --- | --- | --- | --- |
+| Replicas meter, tc's hook | 100 | 21, 32, 166 ms | 0.89 to 1.12, and 0.83 to 1.20 | 0 of 221,753 |
+| Three aggregators, XDP | 40 | 21, 34, 34 ms | 0.90 to 1.12, and 0.86 to 1.16 | 0 of 89,442 |
+
+The 166 ms is one window just over 1.2, under a steady flood. Drops are random, and 400 packets vary by 5%.
+
+Earlier runs were worse, with a p99 of 36 to 181 ms. With one sender for each port, the large floods saturated it and swung by 30 to 50%, and each rise passed for 25 ms. With four, one flood of 80 still lost two thirds of its rate for 60 ms, and passed whole as it came back.
+So a flood that keeps changing its size is held less well than the table says.
