@@ -31,6 +31,10 @@ In `backbone`, the replicas of one run were dealt between two builds. The fast t
 | Prefetching three pages ahead, and storing whole lines | 175 ns, which is 1 µs a tick |
 | A faster fold | It takes 1.85 ns a key, cold or warm, against 0.6 for touching the totals. One rollup in eight is folded, so at most 3 µs can be had. |
 
+The benchmark could also read its tape 64 KiB at a time, which took the fast thread from 244.0 to 239.6 µs. That would help no user, and would flatter this release against the earlier ones, so it was left out.
+
+In `world` the fast thread gets a core 2.1 to 2.2 times a tick, against 1.4 in `kestrel`. The test's delay wakes it twice for each rise, which explains 0.26. The rest was not traced.
+
 ## Rejected on paper
 
 | lead | gain (est.) | why not |

@@ -32,8 +32,12 @@ These are single runs of `world` for 10 s, with a clang build and no fault. They
 | Convergence, ms | 915 | 732 |
 
 In the second run 12 replicas overflowed, and none lacked enough for the third rule. So only unit tests show that one at work.
+In a healthy `kestrel`, with its replicas dealt between two builds, the early fold changed nothing: the first thread took 48.4 µs with it and 48.6 without. We did not count that run's page faults.
 
 ## Not done
+
+**A deeper overload still spirals.** A later run with all three changes, of 7 s, shared the machine with a sampler that ran in real time throughout. Ticks were up to 124 ms late, own totals 7.2 s old, and convergence took 6.9 s. Totals were exact. It was not traced.
+Earlier traces also showed that a dead switch's lost pages raise everyone's spares to 9% for 3 s, and that replicas ask again and again for a small rollup that a takeover has abandoned.
 
 The age still misses its 2 s on a full machine. Two rollups take 1,530 ms, of which making them takes 160. The proof and the way add 400 to 600.
 Sending faster by the measured lag would meet it, for about a fifth more pages (est.), on a host that has no room for them.
