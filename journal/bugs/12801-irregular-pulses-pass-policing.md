@@ -16,4 +16,4 @@ None yet. A ban through `then` ends such a flood. An ingress whose own traffic i
 
 ## Test
 
-None. `HoldsAFloodInPulsesToItsLimitOnAverage` in `policing_test.cpp` covers the pulses that are held.
+`tests/open/cases/policing_lags.py pulses` shows it. `HoldsAFloodInPulsesToItsLimitOnAverage` in `policing_test.cpp` covers the pulses that are held.
