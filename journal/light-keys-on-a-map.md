@@ -29,7 +29,16 @@ A meter leaves those records out of its own cells too. Otherwise its twin's sum 
 
 If passed records fill nothing, every thin flood loses the whole 1.8%. With a quarter, a key of five times the cut keeps its bucket full, and loses only its first records.
 
-On real processes, once each: the meters of `world` went from 5.5 to 3.4 cores, and from 219,000 to 92,000 datagrams a second. About 1.1 cores of what is left are the kernel's: 14,000 wake-ups and 35,000 trains a second.
+These are 6 s of `world` on real processes. Release builds took turns on 32 cores with no other work, whose host had other tenants. Both filled that machine, and neither converged within 9 s.
+
+| | f283043a | 5d993c53 |
+| --- | --- | --- |
+| Cores of meters | 6.1, 6.4, 6.7 | 4.4, 4.5, 4.5 |
+| Their thousands of datagrams a second | 137, 141, 149 | 96, 96, 96 |
+| Floods missed | 9, 0, 1 | 0, 0, 0 |
+| Flag p99 over light, ms | 642, 116, 504 | 19.3, 17.3, **445** |
+
+The third run's late flags were not traced. On a quicker machine, one run had 3.4 cores and 16 ms, and one of `continent` had 2.7 cores and 21 ms. About a core of that is the kernel's, for 14,000 wake-ups and 35,000 trains a second.
 
 ## A carpet
 
@@ -42,11 +51,22 @@ These are of 1,500 floods through 160 ingresses, added to `world`.
 | --- | --- | --- |
 | `meter_benchmark`: cores after 0.6 s | 7.4, and falling behind | 3.1 |
 | Mbit/s that cross then, and at the peak | 1,200 and 4,500 | 550 and 3,100 |
-| Real processes, once each: floods missed | 6 | 0 |
-| Flag p99 over light, ms | 177 | 85 |
+| Real processes: floods missed | 6 | 0, 4 |
+| Flag p99 over light, ms | 177 | 85, 65 |
 
-The second run also had other changes to the replicas. **The target of 25 ms is missed at a carpet's onset.** For its first 200 ms no region knows of it, so every meter imports all of it, at about 150 ns a sum, and the machine is full.
+The later runs also had changes to the replicas. The four misses were at one replica, and were reported. In the last run, meters also left out far sums of resting keys, which was not measured by itself.
+**The target of 25 ms is missed at a carpet's onset.** For its first 200 ms no region knows of it, so every meter imports all of it, at about 150 ns a sum, and the machine is full.
 With 10,000 floods through 50 ingresses, meters on one core each still fall 400 ms behind.
+
+## Three times the replicas
+
+| `meter_benchmark`, once each | 400 replicas | 1,200, with three times the limit | 1,200, with the same limit |
+| --- | --- | --- | --- |
+| Cores of the busiest meter | 0.29 | 0.64 | 0.89, and behind |
+| Mbit/s that cross | 363 | 375 | 1,140 |
+| The cuts | 0.118 | 0.118 | 0.269 |
+
+So what crosses follows the traffic over the limit, and not the replicas.
 
 ## What failed, or was not built
 
