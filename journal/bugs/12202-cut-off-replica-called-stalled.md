@@ -1,6 +1,6 @@
 # 12202. A replica that was cut off was called stalled
 
-Status: fixed
+Status: open
 
 ## Found by
 
@@ -13,6 +13,7 @@ Each report asks a witness for its freshness, and waits about a second if none a
 ## Fix
 
 The pause counts from the start of the last report. The weaknesses are read after that wait.
+In one more run, on a disturbed host, `stalled` showed 5 times, all in the first 3 s of the cut. It would end if a report did not wait for a witness.
 
 ## Test
 
