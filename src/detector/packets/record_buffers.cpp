@@ -147,8 +147,11 @@ void RecordBuffers::begin_pass() {
   reading_ = 0;
   wall_lead_ = lead_of_wall_clock(wall_lead_);
   empty_passes_ = is_empty ? std::min(empty_passes_ + 1, 2U) : 0;
-  if (is_empty && acquire(control().is_asleep) == 0) {
-    ring_buffer__consume(bell_reader_.get());
+  if (!is_empty) {
+    return;
+  }
+  ring_buffer__consume(bell_reader_.get());
+  if (acquire(control().is_asleep) == 0) {
     release(control().is_asleep, 1);
     // A frame that has just come may have rung no bell, so one more pass is due.
     empty_passes_ = 1;

@@ -166,6 +166,8 @@ class KernelProgram : public OnVeth, public testing::WithParamInterface<Hook> {
     ASSERT_TRUE(ip({"set", "top", "addrgenmode", "none"}) && ip({"set", "top", "up"}));
     behind = std::make_unique<TappedPort>("top", interface_index("top"));
     passed = std::make_unique<FrameRings>(*behind, Tunnel::kNone);
+    // A bridge begins to forward a moment after its port is up.
+    ASSERT_TRUE(eventually([&] { return near_shows("state forwarding"); }));
   }
 
   static std::unique_ptr<RecordBuffers> attach() {
@@ -425,8 +427,7 @@ TEST_F(DroppingInterface, SaysThatAnXdpProgramWhichItCannotJoinComesFirst) {
   EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched == 3; }));
   EXPECT_TRUE(other.is_attached());
   // With no file system for BPF, or a kernel that refuses extensions, libxdp has no dispatcher.
-  const bool is_shared = process::Child({"/bin/sh", "-c", ip_program + " -d link show near | grep -q xdp_dispatcher"})
-                             .wait(std::chrono::seconds(30)) == 0;
+  const bool is_shared = near_shows("xdp_dispatcher");
   EXPECT_NE(testing::Value(troubles_of(*source), testing::Contains(testing::HasSubstr("drops or redirects"))),
             is_shared);
 }

@@ -42,6 +42,11 @@ class OnVeth : public testing::Test {
     return process::Child(arguments).wait(std::chrono::seconds(30)) == 0;
   }
 
+  [[nodiscard]] bool near_shows(const std::string& words) const {
+    const std::string command = ip_program + " -d link show near | grep -q '" + words + "'";
+    return process::Child({"/bin/sh", "-c", command}).wait(std::chrono::seconds(30)) == 0;
+  }
+
   void send(const char* name, const Buffer& frame, std::uint64_t count) const {
     const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex(name))};
     for (std::uint64_t i = 0; i < count; ++i) {
