@@ -65,6 +65,11 @@ std::string why_spared(const Prefix& prefix, const DropPlanner& planner) {
   if (const std::vector<Prefix> flagged = policy.only_flagged_in(prefix); !flagged.empty()) {
     return fmt::format("{} has alert_only", flagged.front().to_string());
   }
+  for (auto node = planner.nodes->lower_bound(prefix); node != planner.nodes->end() && prefix.contains(*node); ++node) {
+    if (longest_around(policy.allow, *node) == nullptr) {
+      return fmt::format("{} is a node's address, which belongs in allow", node->to_string());
+    }
+  }
   const Prefix* exempt = longest_around(*planner.exempt, prefix);
   exempt = exempt != nullptr ? exempt : first_within(*planner.exempt, prefix);
   return exempt != nullptr ? fmt::format("{} is exempt", exempt->to_string()) : "";
@@ -168,6 +173,14 @@ std::optional<DropPlan> plan_keys(const PresentRate& subject, const DropPlanner&
 
 std::optional<DropPlan> DropPlanner::plan(const PresentRate& subject) const {
   std::optional<DropPlan> plan = subject.target ? plan_target(subject.target, *this) : plan_keys(subject, *this);
+  std::size_t parts = 0;
+  for (const ingest::DropRule& rule : plan ? plan->rules : std::span<ingest::DropRule>()) {
+    parts += 1 + rule.except.size();
+  }
+  // It would leave the others no room.
+  if (plan && parts > ingest::DropTable::kMostRules) {
+    plan->refusal = fmt::format("it has over {} separate parts", ingest::DropTable::kMostRules);
+  }
   if (plan && !plan->refusal.empty()) {
     plan->terms.reset();
   }
