@@ -68,6 +68,18 @@ With 10,000 floods through 50 ingresses, meters on one core each still fall 400 
 
 So what crosses follows the traffic over the limit, and not the replicas.
 
+`simulate --scenario scenarios/world.toml --scale 3 --seconds 1.6 --prefixes 2000 --prefixes-per-tick 2` takes 13 minutes of one core, and broke no promise. Its traffic is very thin, so it shows the cost of having replicas, and not of their counts.
+Over nine tenths of the simulator's time was the audit of each replica's totals. That now compares each key once for a rollup.
+
+| simulated | 400 replicas | 1,200 |
+| --- | --- | --- |
+| Flag p99 over light, ms | 11.8 | 11.8 |
+| Datagrams and bytes to each region's meters | 1 | 2.5 to 2.8, and 2.3 to 2.7 |
+| Datagrams and bytes from its switches | 1 | **2.9 to 3.5, and 3.6 to 5.5** |
+| Mbit/s between regions: the fast lane, and both | 33, 633 | 37, 2,820 |
+
+No meter's load grows faster than its region, but **the switches' does.** The kinds were not counted. The likely cause is the exact lane's vectors, which name every replica of the world.
+
 ## What failed, or was not built
 
 - Resting a key at the moment that it rises would lose the flag elsewhere. Sums are rounded down, so the others would see 0.999 of the limit. It rests after two rounds.
