@@ -44,6 +44,10 @@ These are ns an entry, less decoding, for twelve sets of totals that take turns 
 
 The last is quickest here. But its parts take 2 MiB of a cache that 16 threads share, a read could wait half a millisecond, and it needs a twin without AVX-512. It was not tried at full size.
 
+## Checks
+
+Few tests carry a heavy stream, so a build in which every taker always takes timed turns ran 600 seeds and the history checker. Neither found a breach.
+
 ## What is left
 
 With 280 takers the first thread took 592 µs: 141 to decode, queue and add, 52 to decrypt, 109 in the kernel, and the rest in some sixty functions of under 22 each.
@@ -52,7 +56,7 @@ The fast thread took 142, readers 38, and the switches 99. While floods run, rea
 Past saturation a taker takes up several ticks in one turn, so it sends fewer and fuller updates. With 400 takers, two runs carried 11.7 and 8.8 million deliveries, with 94% and 89% of the entries saved in time.
 On 16 cores it still collapses, to 1.0 million, though it misses no flood. The fast lane, the switches and the witnesses take about 12 cores by themselves.
 
-`lossy` was 0.15 fresh, before takers asked a witness for small losses. Its fast threads took 9.6 cores and its switches 4.4. With about three frames in a datagram it can no longer lose the million datagrams that it expects.
+`lossy` was 0.15 fresh. Its fast threads took 9.6 cores and its switches 4.4. With about three frames in a datagram it can no longer lose the million datagrams that it expects.
 `dense-100` was 0.9994 fresh with its whole load, but timed turns put its apply p99 at 16 ms, where it expects 5. The first 12 s of `failover` met its expectations, at 0.995 fresh.
 The first 14 s of `eviction` were 0.97 fresh, and lacked only the count of evictions of a whole run.
 
@@ -67,6 +71,7 @@ A small read beside 5 million adds a second had a p99 of 0.5 to 0.7 ms. The wors
 
 ## Wrong guesses
 
+- Peers answer repairs only in their turns, so a taker was made to ask a witness for a loss of up to 32 updates. `lossy` was then 0.10 fresh, and in the simulator the mean age fell only from 6.3 to 6.1 ms. It was taken out.
 - The first version crashed when built by GCC 12, in a loop that declared a variable in its condition and read it in its step. That loop is gone.
 - Walking a trunk's frames to fetch their streams ahead cost 18 µs. It was thought that a train is in the cache just after it is received.
 - Ignoring receipts in a backlog was meant to save work. It left the summing to each update's own header, which walked the stream's unsaved slots.

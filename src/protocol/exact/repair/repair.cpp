@@ -15,8 +15,6 @@ constexpr std::uint64_t kMostRepaired = 32'768;
 /// Or past this many streams, since every turn looks at each. A node that starts lacks one for every earlier life.
 constexpr std::size_t kMostLagging = 2 * kMaxReplicas;
 constexpr std::size_t kManyLagging = 16;
-/// In updates. All replicas may lose so many at once without swamping the witnesses.
-constexpr std::size_t kSmallLoss = 32;
 constexpr unsigned kAttemptsAtWitnesses = 4;
 constexpr double kGapRequestsPerSecond = 2000;
 /// Once all who could have an update have been asked, further requests are spaced out.
@@ -39,11 +37,6 @@ Repairer::Repairer(Context& context, Ledger& ledger, const SwitchLink& link, con
       window_(context, link),
       gap_budget_(kGapRequestsPerSecond, 32) {}
 
-NodeId Repairer::first_to_ask(std::size_t lost) const {
-  const bool is_witness_near = link_->distance(peers_->witness(0)) == Duration{};
-  return is_heavy_ && lost <= kSmallLoss && is_witness_near ? peers_->witness(0) : peers_->any();
-}
-
 void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
   if (!context_->cluster.tuning.repair_by_sequence ||
       gap.count > std::min<std::uint64_t>(spread() > Duration{} ? kUpdatesInPiece : kMostAskedAtOnce, window_.room()) ||
@@ -52,7 +45,7 @@ void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
   }
   // Gaps that are seen together go to one peer, which then wakes once.
   if (std::exchange(gap_seen_, now) != now) {
-    gap_peer_ = is_among_neighbours() ? peers_->neighbour() : first_to_ask(gap.count);
+    gap_peer_ = is_among_neighbours() ? peers_->neighbour() : peers_->any();
   }
   // A far peer would have to search far back for the stamps, and the next tick names the updates.
   if (link_->distance(gap_peer_) > Duration{}) {
@@ -325,7 +318,7 @@ NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
 }
 
 void Repairer::ask(Stream& stream, Round& round, Time now) {
-  round.peer = round.peer ? round.peer : first_to_ask(ledger_->lagging.size());
+  round.peer = round.peer ? round.peer : peers_->any();
   Draft& draft = round.drafts[whom_to_ask(stream, *round.peer)];
   const std::uint64_t asked =
       add_holes(stream, std::min(round.room, kMostAskedAtOnce * window_.depth()), draft.request, now);

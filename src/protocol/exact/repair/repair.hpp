@@ -21,8 +21,6 @@ class Repairer {
  public:
   Repairer(Context& context, Ledger& ledger, const SwitchLink& link, const Peers& peers);
 
-  /// Under a heavy stream the other replicas answer only in their timed turns, so a witness is asked for a small loss.
-  void set_heavy(bool is_heavy) { is_heavy_ = is_heavy; }
   void on_gap(Topic topic, const RangeRequest& gap, Time now);
   /// Call before the ledger is given an update that has come as a repair.
   void on_repair(NodeId from, const Update& update, Time now);
@@ -80,7 +78,6 @@ class Repairer {
   bool review(Time now);
   void note_image(std::optional<NodeId> server, Time now);
   [[nodiscard]] bool is_witness_in_need() const;
-  [[nodiscard]] NodeId first_to_ask(std::size_t lost) const;
   [[nodiscard]] Time due(const Stream& stream) const;
   [[nodiscard]] bool is_among_neighbours() const { return peers_->has_neighbours() && link_->shared_leaf(); }
   /// Until then the stream's holes are left to the neighbours.
@@ -121,7 +118,6 @@ class Repairer {
   std::uint64_t asked_of_neighbours_ = 0;
   /// When the leaf last brought a repair that was new here.
   Time shared_repair_at_ = kLongAgo;
-  bool is_heavy_ = false;
   bool needs_snapshot_ = false;
   bool image_coming_ = false;
   std::optional<Keeper> keeper_;

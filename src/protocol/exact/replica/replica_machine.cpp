@@ -337,7 +337,6 @@ Time ReplicaMachine::poll(Time now) {
   tell_keeper(has_saving_stopped, now);
   if (subscriber_) {
     load_.note(context_->metrics.updates_applied, now);
-    subscriber_->follower().repairer.set_heavy(load_.is_heavy());
     late_at_ = publisher_.lateness() > kLateAtFullHost ? now : late_at_;
     is_host_full_ = now - late_at_ < kFullHostKept;
   }
