@@ -1103,7 +1103,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 9702 | [Samples expire before their record has its turn](9702-samples-expire-before-their-record.md) | fixed |
 | 9703 | [Short sampled pulses have a peak that is a fifth too low](9703-sampled-pulses-have-low-peak.md) | fixed |
 | 9704 | [Thousands of floods on starved cores have extra records](9704-crowd-of-floods-has-extra-records.md) | fixed |
-| 10001 | [Kestrel's whole load on a map fills the machine](10001-a-map-fills-the-machine.md) | open |
+| 10001 | [Kestrel's whole load on a map fills the machine](10001-a-map-fills-the-machine.md) | partly fixed |
 | 10002 | [Lists are slow on the small side of a cut](10002-slow-lists-beyond-a-cut.md) | open |
 | 10201 | [An owner and its standby can both flag a router](10201-standby-and-owner-both-flag.md) | fixed |
 | 10202 | [Renaming a router, or closing its listener, loses the records that wait for a template](10202-renaming-loses-waiting-records.md) | fixed |
@@ -1119,3 +1119,19 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 10904 | [A meter takes all memory when the common time steps](10904-meter-runs-away-at-a-step-of-time.md) | fixed |
 | 11101 | [A region that had kept its own time raised false flags as a cut healed](11101-sums-of-another-keeper.md) | fixed |
 | 11102 | [The simulator called the busiest key innocent](11102-a-popular-key-was-called-innocent.md) | fixed |
+| 12001 | [A flood that the old rules spared is banned as new rules arrive](12001-proof-crosses-a-change-of-rules.md) | fixed |
+| 12002 | [With regions, a time server that is not beside a host hides its floods](12002-far-time-server-blinds-regions.md) | fixed |
+| 12101 | [A short stall could cost a replica its real time, and then floods](12101-stall-costs-real-time.md) | fixed |
+| 12102 | [A far witness with an empty disk took two snapshots, and 5 to 6 s](12102-empty-far-witness-needs-two-snapshots.md) | fixed |
+| 12103 | [On a full host, own totals converge seconds after the load has ended](12103-starved-replicas-stay-behind.md) | partly fixed |
+| 12201 | [A node on a full host showed no weakness in time](12201-starved-node-shows-no-weakness.md) | open |
+| 12202 | [A replica that was cut off was called stalled](12202-cut-off-replica-called-stalled.md) | open |
+| 12801 | [Short pulses that are rare or irregular pass policing](12801-irregular-pulses-pass-policing.md) | open |
+| 12901 | [A second kind of flood passes policing whole](12901-second-kind-of-flood-passes.md) | fixed |
+| 12902 | [A subject's drops include those of its dry run](12902-dry-run-counts-as-dropped.md) | fixed |
+| 12903 | [Status warns of an XDP program that is gone](12903-warns-of-xdp-program-that-is-gone.md) | fixed |
+| 12904 | [A replica polices the cluster's own datagrams](12904-replica-polices-own-datagrams.md) | fixed |
+| 12905 | [The start of a wide carpet costs a neighbour a few packets](12905-carpet-start-costs-neighbour.md) | open |
+| 12906 | [One rule that cannot fit keeps all later rules out](12906-large-rule-evicts-others.md) | fixed |
+| 12907 | [A dry run bans its victim](12907-dry-run-bans.md) | fixed |
+| 12908 | [A dry run's own limits drop inside a policing group](12908-dry-group-limits-drop.md) | fixed |
