@@ -67,6 +67,7 @@ Flags::Flags(Options options) : options_(std::move(options)) {
 const Judgment& Flags::judge(const RateReport& report, const RuleTable& rules, double bar, Time now) {
   for (const RatePeak& peak : report.peaks) {
     flags_.prefetch(peak.subject);
+    just_ended_.prefetch(peak.subject);
   }
   judgment_ = {.ids = std::move(judgment_.ids)};
   judgment_.ids.clear();

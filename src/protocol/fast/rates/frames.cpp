@@ -379,9 +379,11 @@ bool read_part(Bytes part, Time made, RateReport& report) {
   In in(part, made);
   head_fields(in, report);
   report.peaks.reserve(kMostPartBytes / kUsualRiseBytes);
-  while (in.ok() && in.left() > 0) {
+  // A copy of the last peak would be the same, but would wait for the stores that have just made that.
+  for (std::size_t model = 0; in.ok() && in.left() > 0;) {
     in.new_flags();
     if (!in.present(false)) {
+      model = report.peaks.size();
       peak_fields(in, report.peaks.emplace_back(), report.limit);
     } else if (in.present(false)) {
       report.brief.reserve(kMostPartBytes / kUsualBriefBytes);
@@ -389,7 +391,7 @@ bool read_part(Bytes part, Time made, RateReport& report) {
     } else if (report.peaks.empty()) {
       return false;
     } else {
-      RatePeak& peak = report.peaks.emplace_back(report.peaks.back());
+      RatePeak& peak = report.peaks.emplace_back(report.peaks[model]);
       rise_fields(in, peak);
       peak.proven = peak.rate;
     }
