@@ -10,6 +10,17 @@ namespace {
 
 /// Of its own updates in 10 ms, where the fast thread serves them. That takes it under half a millisecond.
 constexpr std::size_t kMostServedInRealTime = 256;
+/// Between two turns of a taker that dozes. A tick brings a turn too, so there is one more between two ticks.
+constexpr Duration kTakerNap = std::chrono::microseconds(5500);
+/// A tick that is published later than this shows that the host is full, and it counts as full for so long.
+constexpr Duration kLateAtFullHost = std::chrono::milliseconds(2);
+constexpr Duration kFullHostKept = std::chrono::milliseconds(200);
+
+/// A nap ends before it would make answers stale. Where they are far from fresh, no turn would help.
+Duration nap_for(std::optional<Duration> age, Duration bound) {
+  constexpr Duration kLeastNap = std::chrono::microseconds(500);
+  return age && *age < bound + kTakerNap ? std::clamp(bound - *age - kLeastNap, kLeastNap, kTakerNap) : kTakerNap;
+}
 
 bool takes_sums(const Context& context) {
   return context.cluster.replicas.at(index_of(context.self)).takes == Takes::kSums;
@@ -118,14 +129,24 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
 }
 
 /// Pages are the KeeperMachine's. A replica that takes updates gets the digests of all blocks.
-/// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
 bool ReplicaMachine::ignores(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
-  if (frame && (frame->kind() == Kind::kRollup || frame->kind() == Kind::kProgress)) {
-    return frame->kind() == Kind::kRollup || context_->backlogged;
+  if (frame && frame->kind() == Kind::kRollup) {
+    return true;
   }
   return frame && frame->kind() == Kind::kDigest && frame->topic() != kDigestTopic &&
          frame->topic() != digest_topic_of(index_of(context_->self));
+}
+
+/// Trouble ends sooner if each answer wakes the replica, and a leaf's silence must be timed from its last frame. But on
+/// a full host that would keep all of them behind.
+bool ReplicaMachine::dozes() const {
+  if (!subscriber_) {
+    return board_ != nullptr && (board_->keeper.get().dozes || board_->lag != PageLag::kNone) &&
+           publisher_.can_doze() && !link_.suspects();
+  }
+  const bool is_alert = link_.uses_leaf() || link_.suspects() || !subscriber_->follower().ledger.lagging.empty();
+  return load_.is_heavy() && subscriber_->caught_up() && publisher_.can_doze() && (!is_alert || is_host_full_);
 }
 
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
@@ -135,6 +156,19 @@ void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
 }
 
 void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
+  for (std::optional<Frame> frame = Frame::open(datagram); frame && subscriber_;) {
+    const Bytes first = frame->bytes();
+    frame = Frame::open(datagram.subspan(first.size()));
+    if (frame) {
+      subscriber_->follower().ledger.anticipate(frame->sender());
+      receive_frame(from, first, now);
+      datagram = datagram.subspan(first.size());
+    }
+  }
+  receive_frame(from, datagram, now);
+}
+
+void ReplicaMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (publisher_.superseded()) {
     return;
   }
@@ -301,7 +335,24 @@ Time ReplicaMachine::poll(Time now) {
   const Time link = link_.poll(now);
   const Time publisher = std::min(link, publisher_.poll(now));
   tell_keeper(has_saving_stopped, now);
-  return std::min({next, watch, dozes() ? kNever : publisher});
+  if (subscriber_) {
+    load_.note(context_->metrics.updates_applied, now);
+    subscriber_->follower().repairer.set_heavy(load_.is_heavy());
+    late_at_ = publisher_.lateness() > kLateAtFullHost ? now : late_at_;
+    is_host_full_ = now - late_at_ < kFullHostKept;
+  }
+  if (!dozes()) {
+    return std::min({next, watch, publisher});
+  }
+  if (!subscriber_) {
+    return kNever;
+  }
+  // On a full host each further turn would take from the others' merging, so all waits for the next tick.
+  if (is_host_full_ && next > now + kAtLeisure) {
+    return now + (2 * context_->cluster.tuning.tick);
+  }
+  // A taker loses updates for as long as it has not noticed that its switch is gone.
+  return std::min({next, watch, link, now + nap_for(subscriber_->age(now), context_->cluster.tuning.freshness_bound)});
 }
 
 bool ReplicaMachine::subscribed(Topic topic) const {
