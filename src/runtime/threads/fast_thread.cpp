@@ -37,6 +37,16 @@ bool rest_with_others(Time now) {
   return left > Duration{};
 }
 
+/// A carpet wakes all replicas of a host at once, and any one meter's train flags most of it. Threads in real time never
+/// preempt their equals, so the last would otherwise wait while the others read their copies.
+void yield_after_rises(Bytes train) {
+  constexpr std::size_t kLongTrain = 4096;
+  if (train.size() > kLongTrain && Frame(train).kind() == Kind::kRates &&
+      (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO) {
+    std::this_thread::yield();
+  }
+}
+
 Seed make_seed() { return std::bit_cast<Seed>(make_cluster_key()); }
 
 }  // namespace
@@ -179,6 +189,9 @@ bool FastThread::receive(Queue queue, Time began) {
   Time looked = kLongAgo;
   const auto take = [&](const Delivery& delivery, Time now) {
     wakes_first = deliver(delivery, emptied, looked = now) || wakes_first;
+    if (ticker_ != nullptr) {
+      yield_after_rises(delivery.bytes);
+    }
   };
   // Trains are then received one by one, each where the last that was passed on ends.
   const bool may_bring_pages = publishes_ && queue == Queue::kCanWait;
