@@ -35,3 +35,8 @@ Whole runs of `spray` then alternated with and without the rule, on an older mac
 | With | 35, 35, 36 | 78, 64, 62 | 2.3, 1.7, 2.6 |
 
 A witness passed the scenario's 1,024 MiB in one run without the rule and two with it, and reached 1,500. That is not traced.
+
+## After the spray
+
+In a profile of `spray`, the drain filled the machine just after the traffic had stopped, and that run's worst flag fell there. So a light tick's backlog now gives way too, down to 12 frames, and both do from a wait of 1 ms.
+In the simulator such a tick sends 12 updates in place of 24. On real processes its gain was not measured by itself.

@@ -1,6 +1,6 @@
 # 6943. An ingress whose clock was far ahead stays unseen for as long
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -26,3 +26,9 @@ None was tried. A tick that states a large error could leave its bins open, but 
 
 `KnownIssues.AFloodIsFlagged200MsAfterAClockWasFarAhead` in `tests/sim/open_seeds_test.cpp` is expected to fail. It puts a clock 280 ms ahead by a queue from the node's start, which is simpler than the seed's way, and which the promises exclude.
 All ten flags are late or missing 200 ms after the queue, and none after 300 or 450 ms. A clock that was 150 ms ahead cost none.
+
+## Later
+
+A tick whose clock states an error of over 4 ms now shuts the bins only up to its end less that error, at the replica and at the meters. Meters already thin such counts until they can fall on any other traffic.
+That covers the seed's way, though the seed itself cannot be drawn again. `Hostile.AClockThatStepsBackWithinItsStatedErrorHidesNoFloodAndRaisesNone` and `Signals.BinsReopenAsFarBackAsALostClockSaidThatItMightErr` test it.
+The expected failure stays. Its queue passes for a path, so its clock states no such error, and the promises exclude that.

@@ -95,6 +95,15 @@ TEST(Detector, AnAlertEndsOnlyWhenTheRatePlusTheCutsIsUnderTheLimit) {
   EXPECT_EQ(rig.ended.size(), 1U);
 }
 
+TEST(Outlook, CutsMayTakeMostOfWhatLossLeavesOfTheMargin) {
+  for (const auto& [cuts, one_lost_in] : {std::pair(0.115, 0U), {0.125, 0U}, {0.115, 40U}}) {
+    Rig rig;
+    rig.loses = [every = one_lost_in, seen = 0U](const Signal&) mutable { return every > 0 && ++seen % every == 0; };
+    rig.run({{kVictim, 0.5 * kLimit, 0ms, kForever}}, 2s, {.ingresses = 41, .cut = {.rate = {cuts * kLimit / 41}}});
+    EXPECT_EQ(rig.weaknesses().contains("cuts"), cuts > 0.12 || one_lost_in > 0) << cuts << " " << one_lost_in;
+  }
+}
+
 TEST(Detector, CutsThatCouldHideAFloodKeepItsAlertAndAreReported) {
   Rig rig;
   rig.run({kFlood}, 40ms);
