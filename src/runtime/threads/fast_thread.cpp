@@ -37,8 +37,8 @@ bool rest_with_others(Time now) {
   return left > Duration{};
 }
 
-/// A carpet wakes all replicas of a host at once, and any one meter's train flags most of it. Threads in real time never
-/// preempt their equals, so the last would otherwise wait while the others read their copies.
+/// A carpet wakes all replicas of a host at once, and any one meter's train flags most of it. Threads in real time
+/// never preempt their equals, so the last would otherwise wait while the others read their copies.
 void yield_after_rises(Bytes train) {
   constexpr std::size_t kLongTrain = 4096;
   if (train.size() > kLongTrain && Frame(train).kind() == Kind::kRates &&
