@@ -52,10 +52,32 @@ The sum now notes where each key's adds begin. A key whose traffic fits three bi
 
 These had 24 replicas on four cores that compilers shared, and lone floods of eight times the limit throughout. The cores were full in all of them. None raised a false flag, had a wrong total, or missed a flood without saying so.
 
-ATTACKS
+| one run before the change below, and one on the last code | floods | missed | flag p99, ms | a replica's MiB |
+| --- | --- | --- | --- | --- |
+| 3,000 new prefixes every 200 ms | 102,096 | 75, 0 | 179, 90 | 199, 191 |
+| 2,000 new prefixes for 40 ms in every 100 | 140,096 | 774, 0 | 461, 100 | 194, 215 |
+| Carpets and a spray under a limit for hosts | 6,096 | 0, **8** | 187, 100 | 154, 157 |
+| Carpets and a spray, while a switch, a meter and a witness die | 6,096 | 0, 0 | 29, 27 | 138, 133 |
+| Carpets and a spray, with 2% loss and 2 ms of delay and of jitter | 6,096 | 0, 0 | 51, 42 | 121, 123 |
+| Carpets under a limit that most ordinary traffic passes | 786 | 0, **1** | 77, 262 | 129, 134 |
 
-The misses were of the carpets' own floods. Long lists from three meters made a tick up to 90 ms late, once in 750 ms. Each such tick then [left keys out](bugs/4037-carpet-fills-machine-hides-most-floods.md) for 200 ms, which is longer than a pulse.
-A late flag is better than none, so keys are now left out only once ticks have been late by 75 ms in all.
+The misses in the first two rows were of the carpets' own floods. In a profile, long lists from three meters made a tick up to 90 ms late, once in 750 ms. Each such tick then [left keys out](bugs/4037-carpet-fills-machine-hides-most-floods.md) for 200 ms, which is longer than a pulse.
+A late flag is better than none, so keys are now left out only once ticks have been late by 75 ms in all. The last code has other gains too, and the nine misses in bold were not traced.
+
+## At full size
+
+Each is one run on the 32 cores. None missed a flood, raised a false flag or had a wrong total. Misses of a target are in bold.
+
+| | code | flag p99 and worst, ms | fresh | convergence, ms |
+| --- | --- | --- | --- | --- |
+| `kestrel-carpet`, whole | Last | **46, 377** | **0.86** | 299 |
+| `spray`, 20 s with both sprays | Last | 27, 40 | 0.85 | 435 |
+| `big-carpet`, 5 s | First change only | 37, 37 | 1 | 330 |
+| `kestrel-margins`, 7 s | The same | 29, 32 | 0.998 | 468 |
+| `backbone`, 5 s | The same | **47**, 47 | | 535 |
+| `kestrel-200` for 6 s on eight cores. It takes 9.4 of ten. All was saved. | The same | 23, 23 | 0.17 | 4,614 |
+
+The late flags of `kestrel-carpet` were at single replicas that stood still during its first carpet. That run had no profile, so [bug 4022](bugs/4022-fast-thread-waits-for-memory.md) is only a guess.
 
 ## A healthy cluster said that it was weakened
 

@@ -109,3 +109,5 @@ A trial build kept no book of alerts at the aggregator, reserved 14,000 tracks a
 Late ticks now send fewer keys ([bug 4037](4037-carpet-fills-machine-hides-most-floods.md)), and a node that makes no report says that it is blind ([bug 4022](4022-fast-thread-waits-for-memory.md)). The full scenarios were not run again.
 
 In 0.11.0 a carpet's alerts [cost almost no real time](../carpets.md), and a spray's light adds are not sorted. `big-carpet` is still late, since one meter must add 500,000 records in each tick before any key can rest. Adding to cells is over half of its time as a carpet begins.
+
+With [less fresh memory](../fresh-memory.md#at-full-size), single shortened runs of `big-carpet`, `spray` and `kestrel-margins` missed nothing, and no flag took over 40 ms. They were not repeated, or run whole.

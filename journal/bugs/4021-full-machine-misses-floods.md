@@ -23,3 +23,5 @@ No test shows it. It takes some 160 replicas on four cores, and then shows only 
 ## Later
 
 On six cores that carry 80 replicas, runs with 100 to 150 missed no flood, and the worst flag took 67 ms at 150. A full host now [says so](../sieve.md#past-the-capacity), which `SprayRules.AReplicaWhoseTicksKeepEndingLateNamesItsOwnHostFirst` shows. The run with 160 replicas on four cores was not repeated.
+
+`kestrel-200` on eight cores, which carry about 170 of its replicas, missed nothing and saved all, with a worst flag of 23 ms. Five seconds of `backbone` missed nothing. Each is [one run](../fresh-memory.md#at-full-size).

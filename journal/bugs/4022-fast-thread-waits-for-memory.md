@@ -30,3 +30,5 @@ None.
 ## Later
 
 A steady tick now [allocates nothing](../sieve.md#no-allocation-in-a-steady-tick), healthy or sprayed, and `Allocations` in `tests/unit/heap` counts that. A table that grows can still wait for a page. The wait was still not reproduced.
+
+A carpet now [touches far less fresh memory](../fresh-memory.md). In one whole run of `kestrel-carpet`, two replicas still stood still for 200 and 400 ms during the first carpet. That was not traced.

@@ -44,3 +44,5 @@ For up to 190 ms after a late tick, a carpet's smaller floods wait for their tur
 
 In 0.11.0 a carpet's alerts [cost almost no real time](../carpets.md), and `status` says that ticks are late where it used to name the switches or the limits (`Carpet.TheStatusSaysWhereSignalsHaveWaited`).
 Ticks under `kestrel-carpet` are a fifth as late. Its signals and its counts still fill 32 cores, so this bug stays, and so does its expected failure.
+
+What filled the machine was mostly [page faults](../fresh-memory.md). Four runs of `kestrel-carpet` without them missed nothing. Keys are now left out only once ticks have been late by 75 ms in all, which `Carpet.BriefWaitsForACoreLeaveNoFloodOutButRepeatedOnesDo` tests. Ticks that stay late still leave floods out, so the expected failure stays.
