@@ -101,7 +101,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [copied-folders](copied-folders.md) | A witness's folder records its inodes and birth times, so that a copy counts as lost. |
 | [sieve](sieve.md) | A spray's weights are added up in buckets, and only the heavy keys are sorted. An overloaded replica says so. |
 | [small-clusters](small-clusters.md) | New clusters get aggregators and sums from 12 replicas on. |
-| [takers-steady-path](takers-steady-path.md) | Four changes to the path of a taker of updates were built, and **left out,** since no gain was shown and they crash. |
+| [takers-steady-path](takers-steady-path.md) | A taker merges in timed turns, from trains of several frames, into a queue that is divided by key. |
 
 ## Regions
 
@@ -113,6 +113,9 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [saving-between-regions](saving-between-regions.md) | Switches import from each other, each region has a speaker, and credits and repairs cover a journey. |
 | [far-rollups](far-rollups.md) | Rollups have spare pages, and their sender, their pace and reads follow the distance. |
 | [operating-regions](operating-regions.md) | One declared distance enters every wait, and `status` names a cut once. |
+| [world-at-full-load](world-at-full-load.md) | Needless repeats of rises, and the benchmark's own delay, were most of a map's cost. |
+| [light-keys-on-a-map](light-keys-on-a-map.md) | A meter leaves light records out before it sums, and a carpet's keys rest by their traffic's date. |
+| [separate-machines](separate-machines.md) | Real clocks, cuts and losses of power, and what a host's clock is assumed to be. |
 
 ## Speed
 
@@ -125,6 +128,13 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [sparse-rollups](sparse-rollups.md) | A replica prefetches the keys of a sparse rollup, because applying it waited for memory. |
 | [slowest-flags](slowest-flags.md) | The slowest flags came from the scheduler's groups, so a local cluster runs in one session with a higher weight. |
 | [unseen-loads](unseen-loads.md) | Loads that nothing was tuned for were tried, and three faults that they showed were fixed. |
+| [cold-pages](cold-pages.md) | The program's code and its real-time heap lie in huge pages. |
+| [fresh-memory](fresh-memory.md) | Page faults were a carpet's largest cost, so its reports wait as frames. |
+| [rollups-on-a-full-host](rollups-on-a-full-host.md) | A replica folds rollups in place of growing, and one that has stood still takes a whole one. |
+| [replica-leads](replica-leads.md) | What else was tried to make a replica's tick cheaper. |
+| [library-calls](library-calls.md) | A lone publish leaves at once, and a long read waits for a rollup. |
+| [capture-in-the-kernel](capture-in-the-kernel.md) | One program records frames and drops them, at tc's hook by default. |
+| [policing](policing.md) | Every ingress passes the same share, which is the limit over the network's rate. |
 | [fleet](fleet.md) | Across machines, leaves have two tiers, and all switches are used at once. |
 | [fleet-storms](fleet-storms.md) | Hellos and copies of receipts must not grow with switches times shards. |
 | [ordinary-datagrams](ordinary-datagrams.md) | A loss must not bring more datagrams, and two meters of three take one copy of a signal. |

@@ -1021,7 +1021,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6940 | [The tests of the clock no longer needed a new keeper](6940-clock-tests-lost-their-ring.md) | fixed |
 | 6941 | [Huge counts of another variable crowd out the signals of a flood](6941-huge-counts-crowd-out-signals.md) | fixed |
 | 6942 | [A witness answers all publishers at once when saving stops](6942-witness-answers-all-at-once.md) | open |
-| 6943 | [An ingress whose clock was far ahead stays unseen for as long](6943-clock-that-was-ahead.md) | open |
+| 6943 | [An ingress whose clock was far ahead stays unseen for as long](6943-clock-that-was-ahead.md) | partly fixed |
 | 6950 | [A ban outlasts its flood when its limit is replaced](6950-ban-outlasts-flood-when-limit-is-replaced.md) | fixed |
 | 6951 | [A host's ban outlasts its linger while nothing is heard](6951-ban-stands-while-nothing-is-heard.md) | fixed |
 | 6952 | [A ban ends late if its counts were heard before its packets](6952-unfollowed-counts-put-off-calm.md) | fixed |
@@ -1126,6 +1126,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 12103 | [On a full host, own totals converge seconds after the load has ended](12103-starved-replicas-stay-behind.md) | partly fixed |
 | 12201 | [A node on a full host showed no weakness in time](12201-starved-node-shows-no-weakness.md) | open |
 | 12202 | [A replica that was cut off was called stalled](12202-cut-off-replica-called-stalled.md) | open |
+| 12401 | [Kestrel's ordinary load is reported as weakened](12401-healthy-load-reported-as-weakened.md) | fixed |
 | 12801 | [Short pulses that are rare or irregular pass policing](12801-irregular-pulses-pass-policing.md) | open |
 | 12901 | [A second kind of flood passes policing whole](12901-second-kind-of-flood-passes.md) | fixed |
 | 12902 | [A subject's drops include those of its dry run](12902-dry-run-counts-as-dropped.md) | fixed |
