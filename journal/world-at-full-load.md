@@ -52,6 +52,8 @@ These runs also have the meters' changes. Their faults came earlier than the sce
 
 Misses of a scenario's bounds are in bold. The first run of `world` also counted no entries as taken in time. It and the third were being profiled, which disturbs the witnesses. The aim of 4.5 cores for the switches was missed.
 
+On another machine, release builds of 0.11.0 and f8126121 each had three turns of `world` for 10 s, on a much disturbed host. Five of the six timed out, four of them while the cores waited 800 to 1,330 s for the host. The one that ended was of f8126121, with 37 s of such waiting. It had exact totals and missed no flood, but took 30.7 cores and **missed its bounds on time:** flag p99 82 ms over light and 107 in the region, acknowledgment p99 549 ms, own totals 10 s old, convergence 6.5 s, and no entries counted as taken in time.
+
 ## Wrong guesses
 
 - The bug's record blamed late switches that replicas took for lost. Under load, one region turned away once. All other turns came from the start.
