@@ -60,6 +60,16 @@ def offered_pps(flood: Event) -> float:
     return float(sum(flood["shares"].values()) * LIMIT_PPS * OWED_SLOTS * SLOT_S / span)
 
 
+def refusals_at_start(history: History) -> Iterator[Event]:
+    """Those of a run that has yet to list its alerts. A later 503 has another cause, and excuses no miss."""
+    serving: set[tuple[int, int]] = set()
+    for answer in history("alerts"):
+        if answer["status"] == 200:
+            serving.add((answer["replica"], answer["life"]))
+        elif answer["status"] == 503 and (answer["replica"], answer["life"]) not in serving:
+            yield answer
+
+
 def outcomes(history: History, facts: Facts) -> Iterator[tuple[Event, int, str, float]]:
     """For each flood and each replica that was not killed around it: what came of it, and after how long."""
     flags = {
@@ -68,7 +78,7 @@ def outcomes(history: History, facts: Facts) -> Iterator[tuple[Event, int, str, 
         for alert in answer["alerts"]
     }
     said = list(history("said"))
-    refusals = [answer for answer in history("alerts") if answer["status"] == 503]
+    refusals = list(refusals_at_start(history))
     stops = [event for event in history("node") if event["action"] == "stop"]
     for flood in history("traffic"):
         began, ended, pps = flood["slots"][0], flood["slots"][-1], offered_pps(flood)
