@@ -83,7 +83,9 @@ class ThinClients:
             await asyncio.sleep(self.random.uniform(0, 1 if is_long else 0.03))
             topics = self.random.sample(range(TOPICS), self.random.choice((9, 20, TOPICS)) if is_long else 4)
             if await connection.open():
-                await self.read(connection, topics, LEDGERS if is_long else self.ledgers + 1, self.random.random() < 0.3)
+                await self.read(
+                    connection, topics, LEDGERS if is_long else self.ledgers + 1, self.random.random() < 0.3
+                )
 
     async def count_forever(self, node: Node) -> None:
         connection = Connection(node, self.token)
@@ -137,7 +139,9 @@ class HeavyFaults(library.LibraryFaults):
         async def stop() -> None:
             for seconds in (0.7, 2.5, 1.2):
                 await asyncio.sleep(1)
-                await self.cluster.pause([self.random.choice(self.embedded.cluster.replicas), self.cluster.replicas[-1]])
+                await self.cluster.pause(
+                    [self.random.choice(self.embedded.cluster.replicas), self.cluster.replicas[-1]]
+                )
                 await asyncio.sleep(seconds)
                 await self.cluster.start(self.cluster.replicas)
 
@@ -200,18 +204,22 @@ async def record(options: argparse.Namespace) -> None:
         recorder.flush()
 
 
+def check_stamps(history: History) -> Iterator[Finding]:
+    owners: dict[tuple[int, ...], tuple[int, int]] = {}
+    for call in history("publish"):
+        for stamp in map(tuple, call["stamps"]):
+            if owners.setdefault(stamp, run := (call["replica"], call["life"])) != run:
+                yield Finding("P7 stamp", call["t0"], f"{owners[stamp]} and {run} both got {stamp}")
+
+
 def check_thin(history: History) -> Iterator[Finding]:
     """Totals hold only saved calls, so a call counts as saved once it is acknowledged or any answer has had it."""
     started, has_sums = Downtimes(history).started, next(iter(history("setup")))["sums"]
     sent, saved = defaultdict[int, Steps](Steps), defaultdict[int, Steps](Steps)
     highest = defaultdict[tuple[int, int, int, int], Steps](Steps)
-    owners: dict[tuple[int, ...], tuple[int, int]] = {}
     for call in history("publish"):
         if call["status"] in (200, *UNKNOWN):
             sent[call["ledger"]].add(call["t0"], call["number"])
-        for stamp in map(tuple, call["stamps"]):
-            if owners.setdefault(stamp, run := (call["replica"], call["life"])) != run:
-                yield Finding("P7 stamp", call["t0"], f"{owners[stamp]} and {run} both got {stamp}")
     answered = (call for kind in ("publish", "read") for call in history(kind) if call["status"] == 200)
     for call in sorted(answered, key=lambda call: call["t1"]):
         if "ledger" in call:
@@ -265,7 +273,8 @@ def report(options: argparse.Namespace) -> int:
     print("thin publishes:", tally(Counter(call["status"] for call in history("publish"))))
     print("thin reads:", tally(Counter(map(kind_of, history("read")))))
     print(f"over {HEAVY} updates a second in {sum(rate > HEAVY for rate in rates)} of {len(rates)} samples")
-    findings = [*check_thin(history), *library_checks.check_reads(library_checks.Calls(history, runs), runs)]
+    findings = [*check_thin(history), *check_stamps(history)]
+    findings += [*library_checks.check_reads(library_checks.Calls(history, runs), runs)]
     findings += [*library_checks.check_outcomes(runs), *library_checks.check_false_flags(runs), *check_crashes(history)]
     findings += [Finding("P3 agree", each["t"], str(each)) for each in history("settle") if not each["agreed"]]
     return print_findings(history, findings, no_deadlines=True)

@@ -1,0 +1,31 @@
+# Tests that changed in 0.12.0
+
+A checker who wrote none of them read each change since 34f25d86 to an existing test, checker or piece of fault injection. Only what says so was run.
+
+| change | as strict? |
+| --- | --- |
+| `Impairer`: a train that is due passes uncopied | Yes. It passes only if it is due, no throttle is on, and nothing earlier waits. Each datagram's loss is drawn before that. |
+| `Impairer`: a jittered train is one parcel | Yes. Each datagram draws its own time, and leaves no sooner and in the same order. A group is dated by its last, so up to the jitter later. |
+| `Receiver`: pages wait in the socket for up to 20 ms | Yes. That only puts off the read, and the impairer still sets the due time. The socket can overflow sooner. Deafness begins and ends up to 20 ms earlier for them. |
+| Takers get several frames in a datagram | The share of frames lost is the same, but they go in fewer, longer bursts. `lossy` no longer meets `datagrams_lost_min`, which was not lowered. |
+| The simulator's audit | Yes. It compares the same keys, each once. |
+| The simulator's threads: a dozing taker, and a caller who waits | Yes. They follow the product. A reader that takes a turn is not simulated. |
+| `NoMoreStaysInOtherRegionsThanTheListsState` | **A little weaker, with the product.** The stated shortfall is 1.8% of the limit, and was under 1.5%. The flood grows with it, and must still be flagged. |
+| `TheCutsOfAllRegionsAddUpInTheSureRate` | Yes. Its band is as narrow, and lies 0.7% higher. |
+| The fixture of `Switch.*` has no trunks | Its assertions stand, but it no longer tries a taker's default path. `TakerRules`, `HeavyTaker` and the recorded runs do. |
+| `Switch.ThreeWitnessesAcknowledgmentsShareATrain` | **Narrower, with the product.** They share a train only while pages are leaving. |
+| `Trunks`, the read limits in `Sums` and `test_thin_clients.py` | Yes. They follow new behaviour, and test the new limits. |
+| `EntryQueue`, `Totals`, `AddWords`, `HeldCounts`, `LostPages`, `Monitor` | Yes, or stricter. |
+| `Interface` and `Bridge` | Stricter, since each runs for two ways of capture. The larger count of frames is needed to overflow. |
+| The benchmark's judge and scraper | Yes. A message is longer, and the scraper gets the time slice of the HTTP threads that it stands for. |
+| Nine mutants with new text | Each still takes away its rule. `pause_is_a_queue` takes away more, and the new `stall_is_a_queue` covers the rest. They were not run here. |
+
+## Three older changes
+
+| change | as strict? |
+| --- | --- |
+| The out-of-memory test accepts 504 | Yes for answers. It demands exact totals of 3 and then 6, which only saved updates give. It no longer demands saving within 2 s, which is a speed. It stays. |
+| The mutant `any_first_answer` has a new test | Yes. Run here, the mutant fails the new test on all 4 seeds and passes the old one. The product passes both. |
+| `region_checks.py` counts a 503 as the report of a miss | **It was too wide**, since any 503 excused a miss. Now only that of a run which has yet to list its alerts does. The new records pass with that. |
+
+One report was eased in the product: `cuts` is now reported from 12% of a limit on one site, as on maps. `Outlook.CutsMayTakeMostOfWhatLossLeavesOfTheMargin` pins that.
