@@ -46,7 +46,7 @@ The publishes of `heavy.py` are those of its thin clients. `simulate --trial map
 - The first try of seed 13002 ran out of time. The recorder waited for a local read of busy keys, which the manual says is refused under sums. It now takes any answer as a sign that a replica is ready.
 - In the first two tries, local reads under sums lacked calls that earlier answers had shown in other keys. docs/library.md allows that, but P2 did not say so. It is now an edge in docs/promises.md, and the check of such reads goes key by key. Those two records name no keys, so they could not be checked again in that way. No other read in them fell.
 - On the map, lost and paused cores hid no flood. Cuts, one-way loss, and killed or paused replicas hid 213, each reported or at a replica that was still catching up.
-- After two cores were lost in turn, bans outlasted their linger by up to 3 s.
+- After two cores were lost in turn, bans outlasted their linger by about 3 s.
 
 ## What this does not show
 

@@ -212,6 +212,14 @@ def check_stamps(history: History) -> Iterator[Finding]:
                 yield Finding("P7 stamp", call["t0"], f"{owners[stamp]} and {run} both got {stamp}")
 
 
+def check_labels(history: History) -> Iterator[Finding]:
+    for read in (read for read in history("read") if read["status"] == 200):
+        if read["given"] != [read["keys"]] * 2:
+            yield Finding("thin: all keys", read["t0"], str(read))
+        if read["fresh"] and not 0 <= read["age_ms"] <= (read["bound_ms"] or FRESH_MS):
+            yield Finding("thin: P4 label", read["t0"], str(read))
+
+
 def check_thin(history: History) -> Iterator[Finding]:
     """Totals hold only saved calls, so a call counts as saved once it is acknowledged or any answer has had it."""
     started, has_sums = Downtimes(history).started, next(iter(history("setup")))["sums"]
@@ -227,10 +235,6 @@ def check_thin(history: History) -> Iterator[Finding]:
             continue
         t0, run, held = call["t0"], (call["replica"], call["life"]), dict(call["held"])
         who = f"{run}, {call['keys']} keys, local={call['local']}, age {call['age_ms']} ms"
-        if call["given"] != [call["keys"]] * 2:
-            yield Finding("thin: all keys", t0, who)
-        if call["fresh"] and not 0 <= call["age_ms"] <= (call["bound_ms"] or FRESH_MS):
-            yield Finding("thin: P4 label", t0, who)
         # With sums, a local read follows only the earlier answers for its own keys.
         follows = call["topics"] if call["local"] and has_sums else [ANY_TOPIC]
         for ledger in {*held, *(each for each in saved if each < call["ledgers"])}:
@@ -273,7 +277,7 @@ def report(options: argparse.Namespace) -> int:
     print("thin publishes:", tally(Counter(call["status"] for call in history("publish"))))
     print("thin reads:", tally(Counter(map(kind_of, history("read")))))
     print(f"over {HEAVY} updates a second in {sum(rate > HEAVY for rate in rates)} of {len(rates)} samples")
-    findings = [*check_thin(history), *check_stamps(history)]
+    findings = [*check_thin(history), *check_stamps(history), *check_labels(history)]
     findings += [*library_checks.check_reads(library_checks.Calls(history, runs), runs)]
     findings += [*library_checks.check_outcomes(runs), *library_checks.check_false_flags(runs), *check_crashes(history)]
     findings += [Finding("P3 agree", each["t"], str(each)) for each in history("settle") if not each["agreed"]]
