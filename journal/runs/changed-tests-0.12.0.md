@@ -29,3 +29,8 @@ A checker who wrote none of them read each change since 34f25d86 to an existing 
 | `region_checks.py` counts a 503 as the report of a miss | **It was too wide**, since any 503 excused a miss. Now only that of a run which has yet to list its alerts does. The new records pass with that. |
 
 One report was eased in the product: `cuts` is now reported from 12% of a limit on one site, as on maps. `Outlook.CutsMayTakeMostOfWhatLossLeavesOfTheMargin` pins that.
+
+## After that review
+
+Two mutants survived the whole run. `ALaterProofAndAHigherVectorDoNotCoverTheLastAnswer` caught its mutant in 9 of 40 timings, and the first four were no longer among them. It now runs those four and 28 more. What makes a timing catch it was not found.
+`ASpraysBacklogStillGivesWayWhenTheSprayIsOver` failed under its mutant, but by an assertion that named no promise. The same condition now names one. Nobody else read these two changes.

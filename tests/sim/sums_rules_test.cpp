@@ -230,19 +230,24 @@ TEST_P(SumsRules, ALaterProofAloneDoesNotCoverTheLastAnswer) {
   }
 }
 
+// About one timing in five brings the two answers together.
 TEST_P(SumsRules, ALaterProofAndAHigherVectorDoNotCoverTheLastAnswer) {
-  SumsScript sim(plan(3));
-  sim.fabric.drop(replies_of({kW2}));
-  // Two witnesses each lack another publisher's updates, and the second lacks fewer.
-  sim.fabric.drop(to({kW0}) & (updates_of(kR2) | of_kind({Kind::kSnapshotPage})));
-  const Fabric::RuleId unseen = sim.fabric.drop(replies_of({kW1}));
-  sim.run_for(50ms);
-  sim.fabric.drop(to({kW1}) & (updates_of(kR1) | of_kind({Kind::kSnapshotPage})));
-  sim.run_for(100ms);
-  sim.fabric.lift(unseen);
-  sim.fabric.drop(replies_of({kW0}));
-  sim.run_for(1500ms);
-  EXPECT_GT(sim.metrics(kR0).reads_refused, 0);
+  for (std::uint64_t later = 0; later < 32; later += 4) {
+    Plan timed = plan(3);
+    timed.seed += later;
+    SumsScript sim(std::move(timed));
+    sim.fabric.drop(replies_of({kW2}));
+    // Two witnesses each lack another publisher's updates, and the second lacks fewer.
+    sim.fabric.drop(to({kW0}) & (updates_of(kR2) | of_kind({Kind::kSnapshotPage})));
+    const Fabric::RuleId unseen = sim.fabric.drop(replies_of({kW1}));
+    sim.run_for(50ms);
+    sim.fabric.drop(to({kW1}) & (updates_of(kR1) | of_kind({Kind::kSnapshotPage})));
+    sim.run_for(100ms);
+    sim.fabric.lift(unseen);
+    sim.fabric.drop(replies_of({kW0}));
+    sim.run_for(1500ms);
+    EXPECT_GT(sim.metrics(kR0).reads_refused, 0);
+  }
 }
 
 TEST_P(SumsRules, OwnTotalsAnswerOnlyOnceTheyCoverTheLast) {

@@ -346,7 +346,7 @@ TEST_P(WindowRules, ASpraysBacklogStillGivesWayWhenTheSprayIsOver) {
     sim.hosts.process(kR1).pause(false);
     late += updates(1ms);
   }
-  ASSERT_GT(sim.metrics(kR1).held_keys, 0U);
+  require(sim.metrics(kR1).held_keys > 0, "the late ticks have drained the whole backlog");
   require(late / 5 < usual * 3 / 4, fmt::format("{} updates a tick in place of {}", late / 5, usual));
 }
 
