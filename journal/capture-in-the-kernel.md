@@ -42,7 +42,7 @@ Only dropping parses in the kernel, and what is in doubt passes. A seeded test c
 
 ## Results
 
-`bench/capture/compare.py` ran on a quiet machine, alternately with 0.11.0. Each figure is one run. Without capture the router forwarded 1.27 to 1.36 million packets a second.
+`bench/capture/forwarding.py` ran on a quiet machine, alternately with 0.11.0. Each figure is one run. Without capture the router forwarded 1.27 to 1.36 million packets a second.
 
 | capture | forwarding lost, % |
 | --- | --- |

@@ -1,4 +1,4 @@
-// The parts of compare.py that must be fast. Run it only in a network namespace that has no way out.
+// The parts of forwarding.py that must be fast. Run it only in a network namespace that has no way out.
 //   capture_benchmark flood PORT SECONDS      sends to one address as fast as it can, and prints how many
 //   capture_benchmark read PORT PEER WAY      fills the buffers of PEER, and prints how fast one thread counts them
 #include <fmt/format.h>

@@ -168,9 +168,11 @@ def test_a_frozen_owner_is_forced_away_and_the_gap_is_reported_in_packets(site: 
 
 def test_a_router_that_turns_while_the_witnesses_are_down_loses_nothing(site: Site) -> None:
     site.declare(1)
-    site.declare(2)
     router = Router(1, site.to(1))
     with router.playing(HOST, 0.3):
+        # A router that nobody has held yet would go straight to its second owner.
+        eventually(counted, site.cluster)
+        site.declare(2)
         site.await_owner(1, at=(1,))
         for witness in site.cluster.witnesses[1:]:
             witness.stop()
