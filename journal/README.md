@@ -257,6 +257,9 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | file | holds |
 | --- | --- |
 | [changed-tests-0.8.0](runs/changed-tests-0.8.0.md) | The outside check for 0.8.0 lists the tests that became weaker. A reading of the new code found a witness that could spin. |
+| [changed-tests-0.12.0](runs/changed-tests-0.12.0.md) | The tests that changed in 0.12.0, and who checked them. |
+| [outside-check-0.12.0](runs/outside-check-0.12.0.md), [outside-check-policing](runs/outside-check-policing.md) | Records of requests under faults, and attempts to make policing drop harmless traffic. |
+| [figures-0.12.0](runs/figures-0.12.0.md) | The timed runs of 0.12.0, beside 0.9.2. |
 | [changed-tests-0.9.2](runs/changed-tests-0.9.2.md) | The tests that became looser in 0.9.2, and the leads that are left. |
 | [figures-0.2.0](runs/figures-0.2.0.md) | The design in which every replica took every update. |
 | [figures-0.3.0](runs/figures-0.3.0.md) | The design in which flags waited on the stream of updates, on one machine. |

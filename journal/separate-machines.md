@@ -25,3 +25,36 @@ Every read lay between what had been saved by its stated age and what had been s
 | The least of its bound, its core's where the round trip agrees, and 3 ms | Chosen. The general error already allows for 4 ms at a cost of a fifth, so this needs nothing new in the meters. |
 
 The cost is an assumption. If a distant server's path is lopsided by over 6 ms, and a whole region shares that error, traffic just under its limit can be flagged as it moves between regions.
+
+## The second run
+
+It had the fix, four cores for each host, and the same time server in Europe, traffic and faults. The recorder did not change.
+
+| | first run | second run |
+| --- | --- | --- |
+| Wrong reads or totals | 0 | 0 |
+| Flags missed in health, in the cut, or while Europe's core had no power | Most of 1,498 | 0 of 1,624 |
+| Flags missed while no core had power, or had just got it back | Not told apart | 108, for 18 floods in 6.5 s. Replicas said `blind` from about a second after the loss. |
+| Flag over light in health: p50, p99, worst, ms | 22, 52, 59, of the few | 21, **39**, 66 |
+| The same in the cut | 18, 29, 29 | 23, 39, 62 |
+| The same while a core was down or returning | 95, 116, 116 | 36, 111, 114 |
+
+These times include the sFlow sender's own lateness, whose worst in a flood had a p99 of 14 ms, and the cost of clocks that are taken to be wrong by 3 ms. Publishes were refused on the far side of the cut, and while no core was up.
+
+## Load
+
+The same machines then ran `tallycast bench --real-paths --service-hosts 2`, once for each size. The scenario was `world`'s, with three regions and fewer replicas, each with its whole load. It lasted 30 s, and a switch was killed.
+The time server was now about 1 ms from every host, as a stand-in for one at each core. The benchmark relates the hosts' clocks by its own round trips, so its judge allows them an error of 175 ms, and the times rest on the paths being even.
+
+| | 24 replicas | 48 replicas |
+| --- | --- | --- |
+| Floods missed of 605, wrong totals and false flags | 0 | 0 |
+| Flag over light: p99, worst, ms | 22, 27 | **60, 192** |
+| In the flood's region, p99, ms | 47 | **78** |
+| Million entries saved a second | 2.4 of 2.4 | **2.7 of 4.8** |
+| Acknowledgment p99, s | 0.27 | **19** |
+| Convergence, s | 0.4 | **5.6** |
+| Datagrams a second that all switches sent | 139,000 | 347,000 |
+
+So this cluster carries 24 replicas with every expectation met, and not 48. There the busiest switch sent 122,000 datagrams a second, which is about what one of these tunnelled hosts [can](ordinary-datagrams.md). Seven tenths of the switches' datagrams were rollups.
+That cause was not traced further. The two clusters used about 10 core-hours.
