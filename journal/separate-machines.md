@@ -41,6 +41,8 @@ It had the fix, four cores for each host, and the same time server in Europe, tr
 
 These times include the sFlow sender's own lateness, whose worst in a flood had a p99 of 14 ms, and the cost of clocks that are taken to be wrong by 3 ms. Publishes were refused on the far side of the cut, and while no core was up.
 
+A model that reviewed the checker found what it would let pass: a late flag, a second false flag on a flood's own prefix, wrong bytes, and an answer called fresh past its bound. Times are printed, and not judged.
+
 ## Load
 
 The same machines then ran `tallycast bench --real-paths --service-hosts 2`, once for each size. The scenario was `world`'s, with three regions and fewer replicas, each with its whole load. It lasted 30 s, and a switch was killed.

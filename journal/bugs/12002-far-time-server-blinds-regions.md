@@ -13,7 +13,9 @@ Even a server at each core would have left an ingress 15 ms away with a fifteent
 
 ## Fix
 
-A host that agrees with the round trip to a switch of its region is as good as that switch's host. Any other synchronised host is assumed to be within 3 ms, and is given up if two switches show that it is not.
+A host that agrees with the round trip to a switch of its region is as good as that switch's host. Any other synchronised host is assumed to be within 3 ms, and is given up if two switches contradict it and none bears it out. They allow it half of their round trip and 8 ms.
+
+A reviewer noted that an ingress which takes its time from its core does so over the path that checks it, so a lopsided path fools both. That is the assumption which one region has always had, and the promises now state it for regions.
 
 ## Test
 

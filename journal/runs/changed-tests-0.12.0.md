@@ -33,7 +33,7 @@ One report was eased in the product: `cuts` is now reported from 12% of a limit 
 ## After that review
 
 Two mutants survived the whole run. `ALaterProofAndAHigherVectorDoNotCoverTheLastAnswer` caught its mutant in 9 of 40 timings, and the first four were no longer among them. It now runs those four and 28 more. What makes a timing catch it was not found.
-`ASpraysBacklogStillGivesWayWhenTheSprayIsOver` failed under its mutant, but by an assertion that named no promise. The same condition now names one. Nobody else read these two changes.
+`ASpraysBacklogStillGivesWayWhenTheSprayIsOver` failed under its mutant, but by an assertion that named no promise. The same condition now names one.
 
 Two tests failed in the last run before CI, and both were changed.
 
@@ -41,3 +41,5 @@ Two tests failed in the last run before CI, and both were changed.
 | --- | --- | --- |
 | `Crossings.*` | It counts for the whole process, and a witness's first thread now joins the heap. That thread was not counted before. | The witnesses run in a child process, so the same threads are counted as before. |
 | `test_a_router_that_turns_while_the_witnesses_are_down_loses_nothing` | It declared two owners in a row, and demanded that the first had held the router. Replicas look every 500 ms, and rightly give a router that nobody holds to its present owner. This is from reading the code, since 20 repeats passed. | It waits for the first owner's counts before it declares the second. The faults and the demand for exact totals are the same. |
+
+Another model then read those last four changes, and found each as strict as before. It could not confirm the cause of the last.
