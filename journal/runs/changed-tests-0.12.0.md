@@ -43,3 +43,6 @@ Two tests failed in the last run before CI, and both were changed.
 | `test_a_router_that_turns_while_the_witnesses_are_down_loses_nothing` | It declared two owners in a row, and demanded that the first had held the router. Replicas look every 500 ms, and rightly give a router that nobody holds to its present owner. This is from reading the code, since 20 repeats passed. | It waits for the first owner's counts before it declares the second. The faults and the demand for exact totals are the same. |
 
 Another model then read those last four changes, and found each as strict as before. It could not confirm the cause of the last.
+
+CI then failed `Library.AnObserverSeesOnlyTheKeysThatItsReplicaHasLearnedOf` under the address sanitizer. It took a saved publish to mean that an earlier add had left too, which no document promised, and a lone publish now leaves before the tick.
+It now waits until the add is in the writer's totals, and demands the same as before. Nobody else read this change.

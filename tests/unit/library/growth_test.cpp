@@ -354,6 +354,9 @@ TEST_F(Library, AnObserverSeesOnlyTheKeysThatItsReplicaHasLearnedOf) {
   ASSERT_TRUE(eventually([&] { return reader.caught_up(); }));
   ASSERT_TRUE(writer->declare({"traffic", kGrown}, kPatience) && writer->declare({"errors", 1}, kPatience));
   writer->variable("errors").make_adder().add(Key{0}, kOne);
+  // A publish does not wait for the tick that takes the add.
+  ASSERT_TRUE(eventually(
+      [&] { return writer->variable("errors").read(std::array{Key{0}}).value().even_if_stale()[0] == kOne; }));
   save(*writer, kKeys, kOne);
   save(*writer, 0, kOne);
   ASSERT_TRUE(eventually([&] { return total(reader, 0) == kOne; }));
