@@ -46,3 +46,6 @@ Another model then read those last four changes, and found each as strict as bef
 
 CI then failed `Library.AnObserverSeesOnlyTheKeysThatItsReplicaHasLearnedOf` under the address sanitizer. It took a saved publish to mean that an earlier add had left too, which no document promised, and a lone publish now leaves before the tick.
 It now waits until the add is in the writer's totals, and demands the same as before. Nobody else read this change.
+
+It also failed `ThreeFoldersLost.BeginAHistoryThatRefusesTheirOldDisksAndVoidsTheMarks`. Its hundred saves used to take a second, and now take a seventh of one. So it accepted the loss within the second in which it had founded the cluster, and histories are ordered by that second.
+The witnesses then refused to serve, which is safe. The test now waits a second before it accepts a loss: 11 of 12 runs failed without that, and none of 12 with it. Nobody else read this change.
