@@ -1121,6 +1121,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 11102 | [The simulator called the busiest key innocent](11102-a-popular-key-was-called-innocent.md) | fixed |
 | 12001 | [A flood that the old rules spared is banned as new rules arrive](12001-proof-crosses-a-change-of-rules.md) | fixed |
 | 12002 | [With regions, a time server that is not beside a host hides its floods](12002-far-time-server-blinds-regions.md) | fixed |
+| 12003 | [Kestrel's load on a badly disturbed host missed every flood, most of them unreported](12003-kestrel-blind-on-a-disturbed-host.md) | open |
 | 12101 | [A short stall could cost a replica its real time, and then floods](12101-stall-costs-real-time.md) | fixed |
 | 12102 | [A far witness with an empty disk took two snapshots, and 5 to 6 s](12102-empty-far-witness-needs-two-snapshots.md) | fixed |
 | 12103 | [On a full host, own totals converge seconds after the load has ended](12103-starved-replicas-stay-behind.md) | partly fixed |

@@ -1,7 +1,7 @@
 # The figures of 0.12.0
 
 Release 0.9.2 (3d622909) and ef7ffcd5, whose program is that of 0.12.0, took turns, beginning with 0.9.2. They were release builds, and ran as root on a virtual machine with 32 AMD EPYC cores and no other work.
-**Its host was busy, and more so in the turns of 0.12.0.** Each cell lists every run, in order, and misses of a target are in bold. No run had a wrong total, a false fresh answer, a false flag or an excused flood.
+**Its host was busy, and more so in the turns of 0.12.0,** except in the [last section](#on-a-quiet-host). Each cell lists every run, in order, and misses of a target are in bold. No run of 0.12.0 had a wrong total, a false fresh answer, a false flag or an excused flood.
 
 ```sh
 bench/summary.py build/release/tallycast kestrel:20 kestrel-carpet:10 box-400:6   # both releases
@@ -69,3 +69,32 @@ Convergence is counted from the last publish, which 0.9.2 makes seconds later, a
 | Convergence, s | 0.2, 0.2, 0.4 | **1.03**, 0.6, **2.5** |
 
 Both fill the machine. Single runs on [another](../takers-steady-path.md) carried 8.8 and 11.7 million.
+
+## On a quiet host
+
+The same two commits took turns on another machine of that kind, whose cores waited only 1.5 to 6.2 s in each turn of 65 to 79 s. These runs end before the scenarios' faults.
+
+```sh
+bench/summary.py build/release/tallycast kestrel:10 backbone:5 swamped:8:6
+```
+
+| | 0.9.2 | 0.12.0 |
+| --- | --- | --- |
+| `kestrel`: floods missed, of 116 | 0, 0, 0 | 0, 0, 0 |
+| Flag p99, ms | **20.8, 20.1, 20.9** | 19.6, 19.7, **21.1** |
+| Fresh share | **0.9986, 0.9951, 0.9898** | **0.9985**, 0.9994, **0.9930** |
+| Read p99, ms | **15, 30, 38** | **16, 11, 31** |
+| A replica's MiB | 114, 114, 114 | 119, 118, 119 |
+| Cores | 24.3, 24.5, 26.1 | 24.7, 24.4, 26.7 |
+| `backbone`: floods missed, of 51 | **3, 4, 5** | 0, 0, 0 |
+| Flag p99, ms | **711, 672, 688** | 42.9, 41.5, **47.8** |
+| Convergence, s | **Never, 5.6, 6.6** | 0.5, 0.6, **1.02** |
+| Cores | 31.4, 31.5, 31.8 | 29.4, 29.3, 30.7 |
+| `swamped`: floods missed, of 90 | **45, 45, 50** | 0, 0, 0 |
+| Flag p99, ms | **308, 240, 265** | 22, 24, 30 |
+| Drain, s | **4.9, 4.6, 8.1** | 1.2, 1.4, 0.9 |
+| A replica's MiB | **388, 382, 397** | 131, 122, 122 |
+
+`kestrel` is no slower, and no cheaper. The first `backbone` of 0.9.2 ended with 2 million wrong totals, which is one replica's worth, and fits a replica that [never caught up](../bugs/12103-starved-replicas-stay-behind.md).
+
+`spray`, `big-carpet`, `kestrel-margins`, `kestrel-200`, `small` and the skeleton were not timed alternately.
