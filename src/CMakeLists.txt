@@ -1,6 +1,6 @@
 # The library: the state machines, the runtime that drives them, the keeping of flags, and the C functions.
-file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS protocol/*.cpp runtime/*.cpp detector/alerts/*.cpp
-                                                    detector/police/*.cpp c/*.cpp)
+file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS protocol/*.cpp migrations/ledger/*.cpp runtime/*.cpp
+                                                    detector/alerts/*.cpp detector/police/*.cpp c/*.cpp)
 add_library(tallycast_library STATIC ${library_sources})
 add_library(tallycast::tallycast ALIAS tallycast_library)
 set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME tallycast

@@ -4,16 +4,18 @@ include(GoogleTest)
 # These only compute, on one thread. Other work cannot starve them, and the thread sanitizer has nothing to find in them.
 set(clockless_programs detect_test replica_test sim_test state_test sums_test switch_test sync_test wire_test)
 
-# A GoogleTest program of every source file in the calling folder.
+# A GoogleTest program of every source file in the calling folder, or in its FOLDERS.
 function(tallycast_test name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" FOLDERS)
+  list(TRANSFORM test_FOLDERS APPEND /*.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp ${test_FOLDERS})
   add_executable(${name} ${sources})
   tallycast_defaults(${name})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   # The time of a test is spent in the libraries.
   target_compile_options(${name} PRIVATE -O1)
   target_compile_definitions(${name} PRIVATE TALLYCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  target_link_libraries(${name} PRIVATE ${ARGN} fmt::fmt GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name} PRIVATE ${test_UNPARSED_ARGUMENTS} fmt::fmt GTest::gmock GTest::gtest_main)
   set(label "")
   if(name IN_LIST clockless_programs)
     set(label PROPERTIES LABELS clockless)

@@ -14,7 +14,7 @@
 #include "detector/inputs/links.hpp"
 #include "detector/inputs/source.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::uint32_t kVictim = 0xF000'0007;
@@ -34,7 +34,7 @@ class Sender {
   }
 
   std::size_t send_batch(const auto& destination) {
-    std::array<Frame, kBatch> frames{};
+    std::array<CapturedFrame, kBatch> frames{};
     std::array<iovec, kBatch> parts{};
     std::array<mmsghdr, kBatch> messages{};
     for (std::size_t i = 0; i < kBatch; ++i) {
@@ -46,11 +46,11 @@ class Sender {
   }
 
  private:
-  using Frame = std::array<std::uint8_t, 60>;
+  using CapturedFrame = std::array<std::uint8_t, 60>;
 
-  static Frame frame_to(std::uint32_t destination) {
-    Frame frame{2, 0, 0,  0,  1, 2, 2,   0,  0,   0, 1, 1, 8, 0, 0x45, 0,   0, 46, 0, 0,
-                0, 0, 64, 17, 0, 0, 198, 19, 255, 1, 0, 0, 0, 0, 0,    123, 0, 9,  0, 26};
+  static CapturedFrame frame_to(std::uint32_t destination) {
+    CapturedFrame frame{2, 0, 0,  0,  1, 2, 2,   0,  0,   0, 1, 1, 8, 0, 0x45, 0,   0, 46, 0, 0,
+                        0, 0, 64, 17, 0, 0, 198, 19, 255, 1, 0, 0, 0, 0, 0,    123, 0, 9,  0, 26};
     const std::uint32_t bits = htobe32(destination);
     std::memcpy(&frame[30], &bits, sizeof bits);
     std::uint32_t sum = 0;
@@ -99,7 +99,7 @@ void time_reader(const std::string& port, const std::string& peer, CaptureWay wa
   const std::vector<Prefix> prefixes = make_prefixes(random);
   const PrefixTable table{PrefixList(prefixes)};
   Adder adder(table.keys(), 1U << 18U);
-  Tally tally(Matcher(table), adder);
+  TrafficTally tally(Matcher(table), adder);
   const std::unique_ptr<Source> source = open_interface(peer, {}, false, {}, way);
   source->pull(Clock::now(), tally);
   std::vector<double> rates;
@@ -144,10 +144,10 @@ void run(const std::vector<std::string>& words) {
 }
 
 }  // namespace
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector
 
 int main(int argc, char** argv) try {
-  tallycast::ingest::run({argv, argv + argc});
+  tallycast::detector::run({argv, argv + argc});
   return 0;
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);

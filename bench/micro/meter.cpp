@@ -141,7 +141,7 @@ struct Meter {
   };
 
   bench::NodeId node;
-  std::optional<detect::Detector> detector;
+  std::optional<detector::Detector> detector;
   std::multimap<Time, Arrival> inbox;
   Time now;
   Duration turn_began{};
@@ -200,13 +200,13 @@ class Metering {
 
   void start(Meter& meter, std::uint16_t id) {
     meter.node = {Role::kAggregator, id};
-    detect::DetectorOptions options{
+    detector::DetectorOptions options{
         .window = scenario_->detect.window, .survey = true, .reserved_tracks = kReservedTracks};
     options.rules.fallback.limit = limit();
     options.on_report = [&meter](const RateReport& report, Time) {
       meter.shortfall = report.coverage ? report.coverage->shortfall : meter.shortfall;
     };
-    options.on_alert = [&meter](const detect::Alert& alert) {
+    options.on_alert = [&meter](const detector::Alert& alert) {
       meter.flags.try_emplace(alert.key.value_or(Key{}), meter.now + (processor_time() - meter.turn_began));
     };
     const auto send_sums = [this, &meter](Bytes body) {

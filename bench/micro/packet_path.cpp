@@ -7,13 +7,13 @@
 #include <random>
 #include <vector>
 
-#include "../../tests/unit/ingest/flow_router.hpp"
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 #include "detector/inputs/tally.hpp"
 #include "detector/prefixes/prefix_file.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
+#include "tests/unit/detector/inputs/flow_router.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kFrames = std::size_t{1} << 21U;
@@ -121,7 +121,7 @@ void parse_match_add(benchmark::State& state, Mix mix, std::size_t host_limits =
     return;
   }
   Adder adder(table->keys(), kAdderQueue);
-  Tally tally(Matcher(*table), adder);
+  TrafficTally tally(Matcher(*table), adder);
   TargetAdder hosts;
   std::vector<Counted> limits{{{}, 32, 1, 1}, {{.protocol = 6, .tcp_flags = 2}, 32, 2, 2}};
   limits.resize(host_limits);
@@ -175,7 +175,7 @@ void count_records(benchmark::State& state, std::uint16_t version, bool as_heade
   }
   const auto datagrams = export_all(traffic, version, as_headers);
   Adder adder(table->keys(), 2 * kAdderQueue);
-  Tally tally(Matcher(*table), adder);
+  TrafficTally tally(Matcher(*table), adder);
   const Router router{.measuring = {.sends = as_headers ? Sends::kHeaders : Sends::kFlows,
                                     .sampling = {4096, 4096},
                                     .timeout = std::chrono::seconds(as_headers ? 1 : 60)}};
@@ -233,14 +233,14 @@ void run(const std::string& file) {
 }
 
 }  // namespace
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector
 
 int main(int argc, char** argv) try {
   benchmark::Initialize(&argc, argv);
   if (argc != 2) {
     throw tallycast::Error("usage: packet_path_benchmark PREFIX_FILE [--benchmark_filter=REGEX]");
   }
-  tallycast::ingest::run(argv[1]);
+  tallycast::detector::run(argv[1]);
   return 0;
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);

@@ -12,8 +12,9 @@ namespace tallycast::bench {
 Deployed::Deployed(const Scenario& scenario, const Cluster& cluster, Node& node, NodeId name)
     : detect_(scenario.detect), node_(&node), name_{name.role, name.id}, roster_(cluster) {}
 
-service::Configuration Deployed::configuration() const {
-  service::Configuration configuration{.table = std::make_shared<const ingest::PrefixTable>(ingest::PrefixTable({}))};
+detector::Configuration Deployed::configuration() const {
+  detector::Configuration configuration{.table =
+                                            std::make_shared<const detector::PrefixTable>(detector::PrefixTable({}))};
   configuration.rules.window = detect_.window;
   configuration.compiled.fallback.limit.bits_per_s = detect_.threshold_gbps * 1e9;
   if (detect_.hosts) {
@@ -23,7 +24,7 @@ service::Configuration Deployed::configuration() const {
 }
 
 void Deployed::set_limits(const Replica& replica) const {
-  const detect::Rules rules = configuration().compiled;
+  const detector::Rules rules = configuration().compiled;
   replica.variable(kVariable).set_limits(rules.limits());
   if (detect_.hosts) {
     targets_of(replica).set_limits(limits_of(rules.targets, detect_.window, rules.confirm));
@@ -31,8 +32,8 @@ void Deployed::set_limits(const Replica& replica) const {
 }
 
 void Deployed::detect(Replica& replica, const std::function<void(Key)>& on_flag) {
-  const auto make_detector = [this, on_flag](detect::DetectorOptions options) {
-    options.on_alert = [on_flag, of_hosts = detect_.hosts](const detect::Alert& alert) {
+  const auto make_detector = [this, on_flag](detector::DetectorOptions options) {
+    options.on_alert = [on_flag, of_hosts = detect_.hosts](const detector::Alert& alert) {
       if (alert.active() && alert.key && !of_hosts) {
         on_flag(*alert.key);
       } else if (alert.active() && alert.of_target) {
@@ -40,13 +41,13 @@ void Deployed::detect(Replica& replica, const std::function<void(Key)>& on_flag)
       }
     };
     options.meters = roster_.get()->cluster.aggregators.empty();
-    return std::make_unique<detect::Detector>(std::move(options));
+    return std::make_unique<detector::Detector>(std::move(options));
   };
   const auto freshness = [&replica, variable = replica.variable(kVariable)] {
     const std::optional<Reading> reading = variable.read({});
     return reading ? reading->freshness() : replica.freshness();
   };
-  service::Detection::Host host;
+  detector::Detection::Host host;
   host.freshness = freshness;
   host.make_detector = make_detector;
   detection_.emplace(configuration(), roster_, std::move(host));
@@ -54,11 +55,11 @@ void Deployed::detect(Replica& replica, const std::function<void(Key)>& on_flag)
 }
 
 void Deployed::detect(Aggregator& aggregator) {
-  const auto make_detector = [&aggregator](detect::DetectorOptions options) {
+  const auto make_detector = [&aggregator](detector::DetectorOptions options) {
     options.on_report = [&aggregator](const RateReport& report, Time now) { aggregator.send_rates(report, now); };
-    return std::make_unique<detect::Detector>(std::move(options));
+    return std::make_unique<detector::Detector>(std::move(options));
   };
-  service::Detection::Host host;
+  detector::Detection::Host host;
   host.make_detector = make_detector;
   detection_.emplace(configuration(), roster_, std::move(host));
   detection_->detector().attach(aggregator);
@@ -67,7 +68,7 @@ void Deployed::detect(Aggregator& aggregator) {
 void Deployed::start_monitor(Record& record) {
   // The monitor would log what the record has anyway, and hide the output of a node that crashes.
   std::cerr.rdbuf(nullptr);
-  const auto admit = [this, &record](const service::NodeReport& report) {
+  const auto admit = [this, &record](const detector::NodeReport& report) {
     const std::scoped_lock alone(admitting_);
     for (const Weakness& weakness : report.status.weaknesses) {
       Admission admission{.at = record.now()};
@@ -76,7 +77,7 @@ void Deployed::start_monitor(Record& record) {
     }
   };
   monitor_.emplace(name_, [this, admit] {
-    service::NodeReport report{.status = node_->status()};
+    detector::NodeReport report{.status = node_->status()};
     if (detection_) {
       detection_->add_to(report);
     }
@@ -86,7 +87,7 @@ void Deployed::start_monitor(Record& record) {
   scraper_ = std::jthread([this, admit](const std::stop_token& stop) {
     set_time_slice(kSliceOfReports);
     for (; detection_ && !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
-      if (const auto report = monitor_->last(); service::is_stalled(*report)) {
+      if (const auto report = monitor_->last(); detector::is_stalled(*report)) {
         admit(*report);
       }
     }

@@ -8,7 +8,7 @@
 
 #include "bench/node/record.hpp"
 #include "detector/node/detection.hpp"
-#include "detector/node/reports/monitor.hpp"
+#include "detector/reports/monitor.hpp"
 #include "tallycast/aggregator.hpp"
 #include "tallycast/replica.hpp"
 
@@ -31,15 +31,15 @@ class Deployed {
   void start_monitor(Record& record);
 
  private:
-  [[nodiscard]] service::Configuration configuration() const;
+  [[nodiscard]] detector::Configuration configuration() const;
 
   Detection detect_;
   Node* node_;
-  service::NodeName name_;
-  service::Roster roster_;
-  std::optional<service::Detection> detection_;
+  detector::NodeName name_;
+  detector::Roster roster_;
+  std::optional<detector::Detection> detection_;
   std::mutex admitting_;
-  std::optional<service::Monitor> monitor_;
+  std::optional<detector::Monitor> monitor_;
   /// Looks at the monitor as a scrape of the metrics would, since one that stands still can itself record nothing.
   std::jthread scraper_;
 };

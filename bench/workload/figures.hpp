@@ -1,4 +1,4 @@
-// The figures of a report, which a scenario's [expect] may limit. docs/testing.md defines them.
+// The figures of a report, which a scenario's [expect] may limit. docs/internals/testing.md defines them.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// A scenario file. docs/testing.md describes every key.
+// A scenario file. docs/internals/testing.md describes every key.
 #pragma once
 
 #include <cstdint>

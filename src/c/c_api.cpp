@@ -324,7 +324,7 @@ bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_
 bool tallycast_admit(const tallycast_variable* variable, tallycast_adder* adder, uint32_t key, uint64_t bytes,
                      uint64_t packets) {
   tallycast_add(adder, key, bytes, packets);
-  const tallycast::police::KeyGate* const gate = variable != nullptr ? variable->gate.load() : nullptr;
+  const tallycast::detector::KeyGate* const gate = variable != nullptr ? variable->gate.load() : nullptr;
   return gate == nullptr || gate->admits(tallycast::Key{key});
 }
 

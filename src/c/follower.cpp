@@ -9,7 +9,8 @@
 
 namespace tallycast::c {
 
-Follower::Follower(const Variable& variable, std::vector<Key> keys, Duration interval, Duration max_age, KeyNews& news)
+KeyFollower::KeyFollower(const Variable& variable, std::vector<Key> keys, Duration interval, Duration max_age,
+                      KeyNews& news)
     : variable_(variable),
       keys_(std::move(keys)),
       news_(&news),
@@ -25,7 +26,7 @@ Follower::Follower(const Variable& variable, std::vector<Key> keys, Duration int
   thread_ = start_thread([=, this](const std::stop_token& stop) { run(interval, max_age, stop); }, "tc-follower");
 }
 
-void Follower::run(Duration interval, Duration max_age, const std::stop_token& stop) {
+void KeyFollower::run(Duration interval, Duration max_age, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock held(mutex);
   std::condition_variable_any stopped;
@@ -38,7 +39,7 @@ void Follower::run(Duration interval, Duration max_age, const std::stop_token& s
   }
 }
 
-void Follower::keep(const Reading& reading) {
+void KeyFollower::keep(const Reading& reading) {
   const std::vector<Counts>& totals = reading.even_if_stale();
   const Freshness& freshness = reading.freshness();
   const Answer& last = kept_[answers_ % 2];

@@ -12,7 +12,7 @@
 namespace tallycast::c {
 
 /// Its own thread reads the keys again and again, so only that waits for a lock or a witness.
-class Follower {
+class KeyFollower {
  public:
   struct Total {
     Counts counts;
@@ -22,7 +22,7 @@ class Follower {
   };
 
   /// Throws Error for keys that cannot be read. The replica and the news must outlive it.
-  Follower(const Variable& variable, std::vector<Key> keys, Duration interval, Duration max_age, KeyNews& news);
+  KeyFollower(const Variable& variable, std::vector<Key> keys, Duration interval, Duration max_age, KeyNews& news);
 
   [[nodiscard]] std::size_t size() const { return keys_.size(); }
   /// Empty before the first answer. It waits for no thread, not even for one that stands still halfway.

@@ -11,9 +11,9 @@ namespace tallycast::c {
 namespace {
 
 /// An alert is told only as it starts, and its key may have had no place then. No report may be given meanwhile.
-void note_earlier_flags(detect::Detector& detector, KeyNews& news) {
+void note_earlier_flags(detector::Detector& detector, KeyNews& news) {
   detector.catch_up();
-  for (const detect::Alert& alert : detector.active_alerts()) {
+  for (const detector::Alert& alert : detector.active_alerts()) {
     if (alert.key && !news.is_over(raw(*alert.key))) {
       news.note_flag(*alert.key, true);
     }
@@ -46,7 +46,7 @@ OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path&
       cluster_(cluster),
       running_(cluster),
       detectors_(cluster, std::bind_front(&OpenReplica::listen, this)),
-      limits_(detect::read_limits(file_, cluster)),
+      limits_(detector::read_limits(file_, cluster)),
       replica_(cluster, id, options) {
   make_handles();
   watch();
@@ -91,7 +91,7 @@ tallycast_result OpenReplica::follow_variables(bool answered) {
 void OpenReplica::reload() {
   const std::scoped_lock held(changing_);
   const Cluster cluster = load_cluster(file_);
-  detect::NamedRules limits = detect::read_limits(file_, cluster_);
+  detector::NamedRules limits = detector::read_limits(file_, cluster_);
   Cluster next = with_nodes_of(running_, cluster);
   replica_.set_addresses(cluster);
   replica_.set_replicas(cluster.replicas);
@@ -101,7 +101,7 @@ void OpenReplica::reload() {
 }
 
 void OpenReplica::watch() {
-  detect::KnownRules known = detect::known_rules(limits_, known_);
+  detector::KnownRules known = detector::known_rules(limits_, known_);
   limit_problems_ = std::move(known.problems);
   std::vector<std::uint32_t> ended;
   std::ranges::set_difference(std::views::keys(detectors_.all()), std::views::keys(known.rules),
@@ -122,15 +122,15 @@ void OpenReplica::watch() {
   }
 }
 
-void OpenReplica::listen(detect::DetectorOptions& options) {
+void OpenReplica::listen(detector::DetectorOptions& options) {
   tallycast_variable& variable = variables_[options.variable];
-  options.on_alert = [&variable](const detect::Alert& alert) {
+  options.on_alert = [&variable](const detector::Alert& alert) {
     if (alert.key) {
       variable.news.note_flag(*alert.key, alert.active());
     }
   };
-  options.on_present = [&variable](const RateReport& report, const detect::RuleTable& rules, Time now) {
-    if (police::KeyGate* const gate = variable.gate) {
+  options.on_present = [&variable](const RateReport& report, const detector::RuleTable& rules, Time now) {
+    if (detector::KeyGate* const gate = variable.gate) {
       gate->take(report, rules, now);
     }
   };

@@ -21,7 +21,7 @@ struct tallycast_variable {
   tallycast::Variable variable;
   tallycast_replica* owner;
   /// Null until one of its limits has policed.
-  std::atomic<tallycast::police::KeyGate*> gate = nullptr;
+  std::atomic<tallycast::detector::KeyGate*> gate = nullptr;
 };
 
 struct tallycast_follower {
@@ -29,7 +29,7 @@ struct tallycast_follower {
                      tallycast::Duration oldest)
       : follower(of.variable, std::move(keys), interval, oldest, of.news), max_age(oldest) {}
 
-  tallycast::c::Follower follower;
+  tallycast::c::KeyFollower follower;
   tallycast::Duration max_age;
 };
 // NOLINTEND(readability-identifier-naming)
@@ -62,7 +62,7 @@ class OpenReplica {
  private:
   void make_handles();
   void watch();
-  void listen(detect::DetectorOptions& options);
+  void listen(detector::DetectorOptions& options);
 
   tallycast_replica* handle_;
   std::filesystem::path file_;
@@ -74,12 +74,12 @@ class OpenReplica {
   /// It grows under both `changing_` and `taking_`.
   std::deque<tallycast_variable> variables_;
   /// These two are under `changing_`.
-  std::list<police::KeyGate> gates_;
-  detect::VariableDetectors detectors_;
+  std::list<detector::KeyGate> gates_;
+  detector::VariableDetectors detectors_;
   /// These three are under `changing_`. The first has the variables that have handles.
   std::vector<VariableSpec> known_;
   /// As the file had them at the start or the last reload.
-  detect::NamedRules limits_;
+  detector::NamedRules limits_;
   std::vector<std::string> limit_problems_;
   std::mutex changing_;
   /// Guards `first_taken_`, which goes round so that no source of events starves another.

@@ -3,21 +3,21 @@
 #include <fmt/format.h>
 
 #include "cli/running.hpp"
+#include "detector/api/backup_api.hpp"
 #include "detector/http/http_client.hpp"
-#include "detector/node/backup_api.hpp"
 
 namespace tallycast::cli {
 
 int adopt(const std::filesystem::path& cluster_file, const NamedShards& shards) {
-  const auto settings = running_settings(service::Settings::load(cluster_file), Lenders::kAll);
+  const auto settings = running_settings(detector::Settings::load(cluster_file), Lenders::kAll);
   const Cluster& cluster = settings.cluster;
   require_shards(shards, cluster);
-  std::vector<service::NodeName> witnesses = service::names_of(cluster, Role::kWitness);
-  std::erase_if(witnesses, [&](service::NodeName witness) {
+  std::vector<detector::NodeName> witnesses = detector::names_of(cluster, Role::kWitness);
+  std::erase_if(witnesses, [&](detector::NodeName witness) {
     return !shards.empty() && !shards.contains(witness.shard_in(cluster).value_or(0));
   });
-  const std::vector<service::Answer> answers = service::Client(cluster).ask_all(
-      witnesses, {.path = service::backup_calls::kAdopt, .method = service::Method::kPost, .body = "{}"});
+  const std::vector<detector::HttpAnswer> answers = detector::Client(cluster).ask_all(
+      witnesses, {.path = detector::backup_calls::kAdopt, .method = detector::Method::kPost, .body = "{}"});
   bool has_adopted = false;
   std::string failures;
   for (std::size_t nth = 0; nth < witnesses.size(); ++nth) {

@@ -13,11 +13,11 @@
 #include "cli/folder_revision.hpp"
 #include "cli/followers.hpp"
 #include "cli/text_output.hpp"
+#include "detector/api/apply_api.hpp"
+#include "detector/api/prefix_api.hpp"
 #include "detector/config/configuration.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/http/http_server.hpp"
-#include "detector/node/apply/apply_api.hpp"
-#include "detector/node/prefix_api.hpp"
 #include "detector/prefixes/prefix_file.hpp"
 #include "runtime/disk/lineage.hpp"
 
@@ -25,12 +25,12 @@ namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::Answer;
-using service::Json;
-using service::NodeName;
-using service::Revision;
-using service::Settings;
-namespace applying = service::apply_calls;
+using detector::HttpAnswer;
+using detector::Json;
+using detector::NodeName;
+using detector::Revision;
+using detector::Settings;
+namespace applying = detector::apply_calls;
 
 /// A node with a full routing table and a busy host needs seconds to take new rules.
 constexpr Duration kNodeLimit = 30s;
@@ -43,29 +43,29 @@ using Remarks = std::map<std::string, std::vector<NodeName>>;
 std::string text_of(const Remarks& remarks, const Cluster& cluster) {
   std::string text;
   for (const auto& [remark, nodes] : remarks) {
-    text += fmt::format("\n{}: {}", service::list(nodes, cluster), remark);
+    text += fmt::format("\n{}: {}", detector::list(nodes, cluster), remark);
   }
   return text;
 }
 
 std::string call_body(const Revision& revision, std::string_view prefixes, std::string_view prefix_base = {}) {
   Buffer body;
-  body.reserve(sizeof(service::ApplyCall) + revision.bytes().size() + prefixes.size() + prefix_base.size());
-  Writer{body}(service::ApplyCall{service::bytes_of(revision.bytes()), service::bytes_of(prefixes),
-                                  service::bytes_of(prefix_base)});
-  if (body.size() > service::kMaxSignedBodyBytes) {
+  body.reserve(sizeof(detector::ApplyCall) + revision.bytes().size() + prefixes.size() + prefix_base.size());
+  Writer{body}(detector::ApplyCall{detector::bytes_of(revision.bytes()), detector::bytes_of(prefixes),
+                                   detector::bytes_of(prefix_base)});
+  if (body.size() > detector::kMaxSignedBodyBytes) {
     throw Error(fmt::format("one change can have {} MiB at most, at 8 bytes for an IPv4 prefix and 24 for an IPv6 one",
-                            service::kMaxSignedBodyBytes >> 20U));
+                            detector::kMaxSignedBodyBytes >> 20U));
   }
-  return service::text_of(body);
+  return detector::text_of(body);
 }
 
-std::vector<service::TokenSpec> tokens_of(const Revision& revision) {
+std::vector<detector::TokenSpec> tokens_of(const Revision& revision) {
   Section top = Section::parse("the applied cluster file", revision.cluster());
-  return service::read_tokens(top);
+  return detector::read_tokens(top);
 }
 
-bool is_within(const service::Grants& some, const Revision& revision) {
+bool is_within(const detector::Grants& some, const Revision& revision) {
   return std::ranges::includes(revision.revoked(), some);
 }
 
@@ -90,20 +90,20 @@ class Change {
   Change(const std::filesystem::path& cluster, const ApplyOptions& options)
       : settings_(Settings::load(cluster)),
         is_direct_(options.without_witnesses),
-        prefixes_(options.prefixes.empty() ? "" : ingest::read_prefix_file(options.prefixes).pack()) {
+        prefixes_(options.prefixes.empty() ? "" : detector::read_prefix_file(options.prefixes).pack()) {
     settings_.require_detector();
     refuse_clashes(settings_);
     std::ignore = Lineage::read(settings_.cluster.lineage);
     const Revision draft = settings_.as_revision();
-    std::ignore = service::RulesFile::parse(settings_, draft.rules());
+    std::ignore = detector::RulesFile::parse(settings_, draft.rules());
     // A dead host keeps both surveys waiting, so they run side by side.
-    auto survey = std::async([this] { return Survey::of(settings_); });
+    auto survey = std::async([this] { return RunningState::of(settings_); });
     followers_ = running_followers(settings_);
     if (std::error_code absent; !is_direct_) {
       plan(draft);
     } else if (!followers_.empty() && exists(settings_.prefix_file, absent)) {
       // Otherwise the prefixes are not known, and each node reports any rule that does not fit them.
-      std::ignore = service::Configuration::load(settings_, service::known_prefixes(settings_));
+      std::ignore = detector::Configuration::load(settings_, detector::known_prefixes(settings_));
     }
     survey_ = survey.get();
     present_ = present_.merged(survey_.revision);
@@ -136,7 +136,7 @@ class Change {
 
   /// Throws Error if the change would undo another's. The witnesses refuse it if a further revision gets in between.
   void require_base(std::optional<std::uint64_t> overwrite) const {
-    service::Tokens tokens(settings_.accepted_tokens());
+    detector::Tokens tokens(settings_.accepted_tokens());
     tokens.revoke(next_.revoked());
     if (const std::vector<std::string> names = tokens.refused(); !names.empty()) {
       throw Error(fmt::format(
@@ -157,7 +157,7 @@ class Change {
     if (is_direct_) {
       return spread(next_, 0, true);
     }
-    const Answer answer =
+    const HttpAnswer answer =
         send_change(settings_, followers_,
                     {.path = applying::kCommit, .body = call_body(next_, prefixes_, plan_.value("prefix_base", ""))});
     if (!answer.ok() && !answer.body.value("has_revision", false)) {
@@ -166,7 +166,7 @@ class Change {
     if (const Json taken_back = answer.body.value("taken_back", Json::object()); taken_back.value("count", 0) != 0) {
       print_summary("put back for a ban that came meanwhile", taken_back);
     }
-    const Revision saved = next_.merged(Revision::decode(service::unescaped(answer.body.value("revision", Json()))));
+    const Revision saved = next_.merged(Revision::decode(detector::unescaped(answer.body.value("revision", Json()))));
     if (!answer.ok()) {
       // It may lack revocations that the witnesses have gained since the plan.
       std::ignore = spread(saved, 0, false);
@@ -177,27 +177,27 @@ class Change {
 
  private:
   void plan(const Revision& draft) {
-    const Answer answer =
+    const HttpAnswer answer =
         send_change(settings_, followers_, {.path = applying::kPlan, .body = call_body(draft, prefixes_)});
     if (!answer.ok()) {
-      const bool is_outage = answer.status == 0 || answer.status == service::http_status::kUnavailable;
+      const bool is_outage = answer.status == 0 || answer.status == detector::http_status::kUnavailable;
       throw Error(answer.error() +
                   (is_outage && prefixes_.empty() ? ". If it cannot wait, add --without-witnesses" : ""));
     }
     plan_ = answer.body;
-    present_ = Revision::decode(service::unescaped(plan_.at("present")));
+    present_ = Revision::decode(detector::unescaped(plan_.at("present")));
   }
 
   void make_next() {
     Revision::Parts next = revision_from(settings_, present_);
     next.id.generation = std::max(next.id.generation, plan_.value("generation", std::uint64_t{0}));
-    const Revision noted = service::FolderNote::read(settings_).revision;
-    const std::vector<service::TokenSpec> listed = settings_.accepted_tokens();
-    service::Grants own = service::grants_beyond(service::grants_of(tokens_of(noted)), listed);
-    own.merge(service::removals_in(settings_));
-    service::Grants others = service::grants_of(tokens_of(present_));
+    const Revision noted = detector::FolderNote::read(settings_).revision;
+    const std::vector<detector::TokenSpec> listed = settings_.accepted_tokens();
+    detector::Grants own = detector::grants_beyond(detector::grants_of(tokens_of(noted)), listed);
+    own.merge(detector::removals_in(settings_));
+    detector::Grants others = detector::grants_of(tokens_of(present_));
     others.insert(survey_.known.begin(), survey_.known.end());
-    next.revoked.merge(service::grants_beyond(std::move(others), listed));
+    next.revoked.merge(detector::grants_beyond(std::move(others), listed));
     next.revoked.insert(own.begin(), own.end());
     // The nodes may have this folder's revocations already, from a command that was cut short. A folder with no
     // noted revision cannot tell which are its own.
@@ -206,8 +206,8 @@ class Change {
   }
 
   void try_out(const Cluster& cluster, std::span<const NodeName> nodes) {
-    const std::vector<Answer> answers = service::Client(cluster).ask_all(
-        nodes, {applying::kTry, {}, service::Method::kPost, next_.bytes(), kNodeLimit});
+    const std::vector<HttpAnswer> answers = detector::Client(cluster).ask_all(
+        nodes, {applying::kTry, {}, detector::Method::kPost, next_.bytes(), kNodeLimit});
     Remarks refusals;
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       const auto parts = answers[i].body.value("needs_restart", std::vector<std::string>());
@@ -225,21 +225,22 @@ class Change {
   /// A node that is being moved or retired, and still runs, must have its say.
   void try_out_at_old_addresses() {
     const Cluster before = settings_.with(std::make_shared<const Revision>(next_.id(), shown_.cluster(), "")).cluster;
-    std::vector<NodeName> moved = service::names_of(before);
+    std::vector<NodeName> moved = detector::names_of(before);
     std::erase_if(moved, [&](NodeName node) {
       const Cluster& after = settings_.cluster;
       return node.id >= after.nodes(node.role).size() ||
              (node.in(before).http == node.in(after).http && !node.in(after).retired);
     });
-    const std::vector<Answer> answers = service::Client(before).ask_all(moved, {.path = "/v1/status", .timeout = 2s});
+    const std::vector<HttpAnswer> answers =
+        detector::Client(before).ask_all(moved, {.path = "/v1/status", .timeout = 2s});
     std::erase_if(moved, [&](const NodeName& node) { return !answers[&node - moved.data()].ok(); });
     try_out(before, moved);
   }
 
   /// The nodes would fetch it themselves. This is sooner, and tells how they fare. Returns the exit status.
   [[nodiscard]] int spread(const Revision& saved, std::size_t prefix_changes, bool vouches) const {
-    Delivery delivery =
-        Delivery::make(settings_, survey_, saved, {.revokes = revokes_, .is_saved = !is_direct_, .vouches = vouches});
+    RevisionDelivery delivery = RevisionDelivery::make(
+        settings_, survey_, saved, {.revokes = revokes_, .is_saved = !is_direct_, .vouches = vouches});
     std::vector<NodeName>& missing = delivery.missing;
     for (const NodeName behind :
          prefix_changes == 0 ? std::vector<NodeName>() : await_followers(settings_, followers_, prefix_changes)) {
@@ -257,7 +258,7 @@ class Change {
         is_in_force = false;
       }
     }
-    const std::size_t all = service::names_of(settings_.cluster).size();
+    const std::size_t all = detector::names_of(settings_.cluster).size();
     if (is_direct_ && missing.size() == all) {
       problems["Not reached. Copy this folder to their hosts, and they start with it."] = missing;
       is_in_force = false;
@@ -279,7 +280,7 @@ class Change {
   bool is_direct_;
   std::string prefixes_;
   std::vector<NodeName> followers_;
-  Survey survey_;
+  RunningState survey_;
   Json plan_ = Json::object();
   Revision present_;
   /// What the difference is shown from.

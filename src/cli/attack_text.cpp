@@ -15,7 +15,7 @@
 namespace tallycast::cli {
 namespace {
 
-using service::Json;
+using detector::Json;
 using Rows = std::vector<std::vector<std::string>>;
 
 std::string describe_kind(const Json& kind) {
@@ -108,7 +108,7 @@ std::string report_on(const Json& attack) {
     rows.push_back({"Regions", regions});
   }
   add_rows(rows, "Ingresses", attack.at("ingresses"), name_of_ingress);
-  add_rows(rows, "Lacks samples of", attack.value(service::kMissing, Json::array()), name_of_ingress);
+  add_rows(rows, "Lacks samples of", attack.value(detector::kMissing, Json::array()), name_of_ingress);
   add_rows(rows, "Actions", attack.at("actions"), describe_action);
   if (const Json& rates = attack.at("rates"); !rates.is_null()) {
     rows.push_back(
@@ -139,7 +139,7 @@ std::string describe_findings(const Json& alert) {
 
 std::string with_limit(const std::string& name, const Json& alert) {
   const Json match = alert.value("match", Json());
-  return detect::full_name(name, alert.value("host", false), match.is_string() ? match.get<std::string>() : "");
+  return detector::full_name(name, alert.value("host", false), match.is_string() ? match.get<std::string>() : "");
 }
 
 std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
@@ -148,7 +148,7 @@ std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
     rows.push_back(
         {attacked_subject(attack), attack.at("started"), lasted(attack), describe_rate(attack.at("peak")),
          describe_actions(attack),
-         describe_findings(attack) + (attack.contains(service::kMissing) ? " (an ingress is missing)" : "")});
+         describe_findings(attack) + (attack.contains(detector::kMissing) ? " (an ingress is missing)" : "")});
   }
   return (rows.size() == 1 ? "No attacks.\n" : table("<<><<<", rows)) + doubt_in(answer, kDoubtOfAttacks);
 }

@@ -9,16 +9,16 @@
 
 #include "cli/running.hpp"
 #include "cli/stopped.hpp"
+#include "detector/api/backup_api.hpp"
 #include "detector/http/http_client.hpp"
-#include "detector/node/backup_api.hpp"
 
 namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::Json;
-using service::NodeName;
-namespace calls = service::backup_calls;
+using detector::Json;
+using detector::NodeName;
+namespace calls = detector::backup_calls;
 
 /// For a witness to prove that it has all that was saved before the command began.
 constexpr Duration kProofPatience = 10s;
@@ -42,17 +42,18 @@ using Sources = std::vector<Source>;
 
 std::int64_t unix_ms() { return absl::ToUnixMillis(absl::Now()); }
 
-service::Call call_of(const char* path, const Json& body, Duration timeout) {
-  return {.path = path, .method = service::Method::kPost, .body = service::to_text(body), .timeout = timeout};
+detector::Call call_of(const char* path, const Json& body, Duration timeout) {
+  return {.path = path, .method = detector::Method::kPost, .body = detector::to_text(body), .timeout = timeout};
 }
 
-Sources find_sources(const service::Client& client, Role role, std::uint8_t shard) {
-  std::vector<NodeName> nodes = service::names_of(client.cluster());
+Sources find_sources(const detector::Client& client, Role role, std::uint8_t shard) {
+  std::vector<NodeName> nodes = detector::names_of(client.cluster());
   std::erase_if(nodes, [&](NodeName node) {
     return node.role != role || node.shard_in(client.cluster()).value_or(shard) != shard;
   });
   const std::int64_t asked_ms = unix_ms();
-  const std::vector<service::Answer> answers = client.ask_all(nodes, call_of(calls::kHoldings, Json::object(), 2s));
+  const std::vector<detector::HttpAnswer> answers =
+      client.ask_all(nodes, call_of(calls::kHoldings, Json::object(), 2s));
   const bool may_follow_loss =
       std::ranges::any_of(answers, [](const auto& answer) { return answer.body.value("may_follow_loss", false); });
   const auto date_of = [asked_ms](const Json& age) {
@@ -87,10 +88,10 @@ void require_one_history(const Sources& sources, const Cluster& cluster) {
   }
 }
 
-Cut fetch(const service::Client& client, const Source& source, std::uint8_t shard, bool from_register,
+Cut fetch(const detector::Client& client, const Source& source, std::uint8_t shard, bool from_register,
           bool takes_nameless) {
   const auto ask = [&](const char* path, const Json& body) {
-    service::Answer answer = client.ask(source.node, call_of(path, body, 120s));
+    detector::HttpAnswer answer = client.ask(source.node, call_of(path, body, 120s));
     return answer.ok() ? std::move(answer.body) : throw Error(answer.error());
   };
   const Json made = ask(calls::kCut, {{"shard", shard},
@@ -99,7 +100,7 @@ Cut fetch(const service::Client& client, const Source& source, std::uint8_t shar
                                       {"takes_nameless", takes_nameless}});
   Buffer bytes;
   while (bytes.size() < made.at("bytes")) {
-    service::append_part(bytes, ask(calls::kCutPart, {{"id", made.at("id")}, {"offset", bytes.size()}}).at("part"));
+    detector::append_part(bytes, ask(calls::kCutPart, {{"id", made.at("id")}, {"offset", bytes.size()}}).at("part"));
   }
   Cut cut = parse<Cut>(bytes).value_or(Cut{});
   if (!cut.fits(client.cluster(), shard)) {
@@ -110,7 +111,7 @@ Cut fetch(const service::Client& client, const Source& source, std::uint8_t shar
 }
 
 /// The replica with the latest totals may have missed a change of the prefixes or variables that another has.
-void take_latest_copies(const service::Client& client, std::uint8_t shard, const Sources& sources, const Source& giver,
+void take_latest_copies(const detector::Client& client, std::uint8_t shard, const Sources& sources, const Source& giver,
                         Cut& cut) {
   for (const auto& copy : giver.copies) {
     const auto progress = [&copy](const Source& source) {
@@ -126,7 +127,7 @@ void take_latest_copies(const service::Client& client, std::uint8_t shard, const
   cut.saved_ms = std::min(cut.saved_ms, std::ranges::max_element(sources, {}, &Source::copied_ms)->copied_ms);
 }
 
-Sources choose_sources(const service::Client& client, std::uint8_t shard, std::int64_t began_ms) {
+Sources choose_sources(const detector::Client& client, std::uint8_t shard, std::int64_t began_ms) {
   Sources sources = find_sources(client, Role::kWitness, shard);
   for (const Time limit = Clock::now() + kProofPatience;
        sources.size() >= 2 && sources.front().saved_ms < began_ms && Clock::now() < limit;) {
@@ -136,7 +137,7 @@ Sources choose_sources(const service::Client& client, std::uint8_t shard, std::i
   return sources.size() >= 2 && sources.front().saved_ms != 0 ? sources : find_sources(client, Role::kReplica, shard);
 }
 
-Cut take_cut(const service::Client& client, std::uint8_t shard, const Sources& sources) {
+Cut take_cut(const detector::Client& client, std::uint8_t shard, const Sources& sources) {
   const Cluster& cluster = client.cluster();
   const bool from_register = !sources.empty() && sources.front().node.role == Role::kWitness;
   require_one_history(sources, cluster);
@@ -179,7 +180,7 @@ std::string time_of(const Backup& backup) {
 }
 
 std::vector<Cut> take_every_history(const Cluster& cluster, std::uint8_t shard) {
-  const service::Client client(cluster);
+  const detector::Client client(cluster);
   std::vector<Cut> cuts;
   for (Sources rest = choose_sources(client, shard, unix_ms()); !rest.empty();) {
     const auto others =
@@ -194,11 +195,11 @@ std::vector<Cut> take_every_history(const Cluster& cluster, std::uint8_t shard) 
 }
 
 int backup(const std::filesystem::path& cluster_file, const std::filesystem::path& file) {
-  const Cluster cluster = running_settings(service::Settings::load(cluster_file), Lenders::kAll).cluster;
+  const Cluster cluster = running_settings(detector::Settings::load(cluster_file), Lenders::kAll).cluster;
   if (exists(symlink_status(file))) {
     throw Error(fmt::format("{} exists already, and a backup replaces no file", file.string()));
   }
-  const service::Client client(cluster);
+  const detector::Client client(cluster);
   const std::int64_t began_ms = unix_ms();
   Backup backup;
   for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {

@@ -14,15 +14,15 @@
 #include "cli/region_plan.hpp"
 #include "cli/running.hpp"
 #include "cli/text_output.hpp"
+#include "detector/api/prefix_api.hpp"
 #include "detector/config/configuration.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/http/http_server.hpp"
-#include "detector/node/prefix_api.hpp"
-#include "detector/node/reports/health.hpp"
-#include "detector/node/reports/node_report.hpp"
 #include "detector/prefixes/prefix_file.hpp"
+#include "detector/reports/health.hpp"
+#include "detector/reports/node_report.hpp"
 #include "protocol/fast/signal/view.hpp"
 #include "runtime/disk/founding.hpp"
 #include "runtime/disk/lineage.hpp"
@@ -30,12 +30,12 @@
 namespace tallycast::cli {
 namespace {
 
-using service::Settings;
+using detector::Settings;
 
 constexpr auto kReloadLimit = std::chrono::seconds(30);
 
 /// Why a node does not run by these files. Empty if it does.
-std::string objection(const Settings& settings, const service::Json& expected, const service::Answer& answer) {
+std::string objection(const Settings& settings, const detector::Json& expected, const detector::HttpAnswer& answer) {
   if (!answer.ok()) {
     return answer.error();
   }
@@ -52,9 +52,9 @@ std::string objection(const Settings& settings, const service::Json& expected, c
     return fmt::format("its files differ from these. Run `tallycast apply`, or copy {} there and reload",
                        fmt::join(files, " and "));
   }
-  const std::string others = service::other_settings(answer.body, expected);
+  const std::string others = detector::other_settings(answer.body, expected);
   return others.empty() ? ""
-                        : fmt::format("it has other {} than {}. {}", others, settings.file.string(), service::kRemedy);
+                        : fmt::format("it has other {} than {}. {}", others, settings.file.string(), detector::kRemedy);
 }
 
 struct Reloaded {
@@ -63,29 +63,30 @@ struct Reloaded {
   bool has_these_tokens = false;
 };
 
-Reloaded reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused) {
-  const service::ClusterDigests digests = service::ClusterDigests::of(settings.cluster);
+Reloaded reload_nodes(const Settings& settings, detector::Loaded loaded, std::optional<detector::NodeName> excused) {
+  const detector::ClusterDigests digests = detector::ClusterDigests::of(settings.cluster);
   const std::vector<std::string> inputs = settings.input_digests();
-  const std::string tokens = service::digest_of(settings.accepted_tokens());
-  const service::Client client = service::operator_client(settings);
-  const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
-  std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
+  const std::string tokens = detector::digest_of(settings.accepted_tokens());
+  const detector::Client client = detector::operator_client(settings);
+  const detector::Call call{.path = "/v1/reload", .method = detector::Method::kPost, .timeout = kReloadLimit};
+  std::vector<detector::NodeName> nodes = detector::names_of(settings.cluster);
   std::erase_if(nodes, [&](auto node) { return node == excused || node.in(settings.cluster).http.empty(); });
-  const std::vector<service::Answer> answers = client.ask_all(nodes, call);
-  std::map<std::string, std::vector<service::NodeName>> objections;
+  const std::vector<detector::HttpAnswer> answers = client.ask_all(nodes, call);
+  std::map<std::string, std::vector<detector::NodeName>> objections;
   // A retired replica that still runs stops when it reloads.
-  const std::vector<service::NodeName> retired = retired_servers_of(settings.cluster);
-  const std::vector<service::Answer> farewells = client.ask_all(retired, {.path = call.path, .method = call.method});
+  const std::vector<detector::NodeName> retired = retired_servers_of(settings.cluster);
+  const std::vector<detector::HttpAnswer> farewells =
+      client.ask_all(retired, {.path = call.path, .method = call.method});
   for (std::size_t i = 0; i < retired.size(); ++i) {
     if (farewells[i].body.value("nodes", digests.nodes) != digests.nodes) {
-      objections[std::string(service::kRetiredButRuns)].push_back(retired[i]);
+      objections[std::string(detector::kRetiredButRuns)].push_back(retired[i]);
     }
   }
   std::map<Role, std::size_t> asked;
   std::map<Role, std::size_t> done;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     loaded.inputs = nodes[i].role == Role::kReplica ? inputs[nodes[i].id] : "";
-    service::Json expected = to_json(digests, loaded);
+    detector::Json expected = to_json(digests, loaded);
     expected["tokens"] = tokens;
     const std::string text = objection(settings, expected, answers[i]);
     const bool detects = nodes[i].role == Role::kReplica || nodes[i].role == Role::kAggregator;
@@ -105,27 +106,27 @@ Reloaded reload_nodes(const Settings& settings, service::Loaded loaded, std::opt
   const std::size_t aggregators = settings.cluster.aggregators.size();
   fmt::print("{} of {} replicas{} use these files.\n", done[Role::kReplica], asked[Role::kReplica],
              aggregators == 0 ? "" : fmt::format(" and {} of {} aggregators", done[Role::kAggregator], aggregators));
-  const auto has_others = [&](const service::Answer& it) { return it.body.value("tokens", tokens) != tokens; };
+  const auto has_others = [&](const detector::HttpAnswer& it) { return it.body.value("tokens", tokens) != tokens; };
   return {objections.empty(),
-          std::ranges::any_of(answers, &service::Answer::ok) && std::ranges::none_of(answers, has_others)};
+          std::ranges::any_of(answers, &detector::HttpAnswer::ok) && std::ranges::none_of(answers, has_others)};
 }
 
 /// For a cluster that runs by its hosts' files. A token that these files merely lack may be one that they are too old
 /// to have, so it is revoked only once the nodes have dropped it too. Returns whether all revocations are confirmed.
-bool revoke_unlisted(const Settings& settings, const Survey& survey, bool have_nodes_dropped, bool vouches) {
-  const service::FolderNote note = service::FolderNote::read(settings);
-  const auto removed = service::Revision::revoking(service::removals_in(settings));
-  const service::Grants dropped =
-      have_nodes_dropped ? service::grants_beyond(survey.known, settings.accepted_tokens()) : service::Grants();
-  const service::Revision next = survey.revision.merged(removed)
-                                     .merged(service::Revision::revoking(note.revision.revoked()))
-                                     .merged(service::Revision::revoking(dropped));
+bool revoke_unlisted(const Settings& settings, const RunningState& survey, bool have_nodes_dropped, bool vouches) {
+  const detector::FolderNote note = detector::FolderNote::read(settings);
+  const auto removed = detector::Revision::revoking(detector::removals_in(settings));
+  const detector::Grants dropped =
+      have_nodes_dropped ? detector::grants_beyond(survey.known, settings.accepted_tokens()) : detector::Grants();
+  const detector::Revision next = survey.revision.merged(removed)
+                                      .merged(detector::Revision::revoking(note.revision.revoked()))
+                                      .merged(detector::Revision::revoking(dropped));
   if (next.bytes().empty() && !vouches) {
     return true;
   }
   const bool revokes = !survey.revision.covers(next) || !note.revision.covers(removed);
-  const Delivery delivery =
-      Delivery::make(settings, survey, next, {.revokes = revokes, .vouches = vouches && have_nodes_dropped});
+  const RevisionDelivery delivery =
+      RevisionDelivery::make(settings, survey, next, {.revokes = revokes, .vouches = vouches && have_nodes_dropped});
   if (!delivery.failure.empty()) {
     fmt::print(stderr, "tallycast: {}\n", delivery.failure);
   }
@@ -133,15 +134,15 @@ bool revoke_unlisted(const Settings& settings, const Survey& survey, bool have_n
 }
 
 /// The first call only learns the version of the prefixes. Each later one names it, and loses only to another change.
-service::Answer send_prefixes(const Settings& settings, std::span<const service::NodeName> running,
-                              const std::string& body) {
+detector::HttpAnswer send_prefixes(const Settings& settings, std::span<const detector::NodeName> running,
+                                   const std::string& body) {
   constexpr int kMostRivals = 100;
-  service::Answer answer = send_change(settings, running, {.path = service::kPrefixesPath, .body = body});
+  detector::HttpAnswer answer = send_change(settings, running, {.path = detector::kPrefixesPath, .body = body});
   bool may_have_changed = false;
   for (int tries = 0; answer.body.contains("base") && tries < kMostRivals; ++tries) {
-    answer =
-        send_change(settings, running,
-                    {.path = service::kPrefixesPath, .query = {{"base", answer.body.value("base", "")}}, .body = body});
+    answer = send_change(
+        settings, running,
+        {.path = detector::kPrefixesPath, .query = {{"base", answer.body.value("base", "")}}, .body = body});
     may_have_changed = may_have_changed || answer.is_lost || answer.body.value("changed", 0U) > 0;
   }
   answer.is_lost = may_have_changed;
@@ -154,8 +155,8 @@ bool runs_here(const NodeSpec& node) {
 }
 
 /// Throws Error unless the rules fit the prefixes, or may fit those that a cluster which is out of reach has added.
-service::Configuration fit_rules(const Settings& settings) {
-  auto files = service::Configuration::of(service::known_prefixes(settings), service::RulesFile::load(settings));
+detector::Configuration fit_rules(const Settings& settings) {
+  auto files = detector::Configuration::of(detector::known_prefixes(settings), detector::RulesFile::load(settings));
   if (files.misfit.empty()) {
     return files;
   }
@@ -165,7 +166,7 @@ service::Configuration fit_rules(const Settings& settings) {
   };
   const Cluster& cluster = settings.cluster;
   if (cluster.identity.empty() || std::ranges::any_of(cluster.witnesses, is_unused) ||
-      !service::local_prefixes(cluster).empty() || !running_followers(settings).empty()) {
+      !detector::local_prefixes(cluster).empty() || !running_followers(settings).empty()) {
     throw Error(files.misfit);
   }
   fmt::print(stderr,
@@ -192,9 +193,9 @@ int check(const std::filesystem::path& cluster) {
   if (const auto advice = advice_on_meters(settings.cluster)) {
     fmt::print(stderr, "Warning: {}\n", *advice);
   }
-  const service::Configuration files = fit_rules(settings);
-  const ingest::PrefixTable& table = *files.table;
-  const service::RulesFile& rules = files.rules;
+  const detector::Configuration files = fit_rules(settings);
+  const detector::PrefixTable& table = *files.table;
+  const detector::RulesFile& rules = files.rules;
   const Cluster& nodes = settings.cluster;
   if (const std::string trouble = rules.actions.script_trouble(); !trouble.empty()) {
     // The files may be checked on a host that is no actor's.
@@ -210,7 +211,7 @@ int check(const std::filesystem::path& cluster) {
              cli::table("<<", {{"switches", grouped(nodes.switches.size())},
                                {"leaves", grouped(nodes.leaves.size())},
                                {"aggregators", grouped(nodes.aggregators.size())},
-                               {"replicas", grouped(service::names_of(nodes, Role::kReplica).size())},
+                               {"replicas", grouped(detector::names_of(nodes, Role::kReplica).size())},
                                {"inputs", grouped(settings.inputs.size())},
                                {"prefixes", grouped(table.tracked_keys())},
                                {"retired", grouped(table.retired_keys())},
@@ -220,14 +221,14 @@ int check(const std::filesystem::path& cluster) {
   return 0;
 }
 
-int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused,
+int reload(const std::filesystem::path& cluster, std::optional<detector::NodeName> excused,
            const ApplyOptions& options) {
   const Settings settings = Settings::load(cluster);
   // The nodes would only ask for a restart.
   require_own_folders(settings.cluster);
-  const service::Loaded loaded{.rules = settings.detects() ? service::RulesFile::load(settings).digest : ""};
-  const Survey survey = Survey::of(settings);
-  const service::FolderNote note = service::FolderNote::read(settings);
+  const detector::Loaded loaded{.rules = settings.detects() ? detector::RulesFile::load(settings).digest : ""};
+  const RunningState survey = RunningState::of(settings);
+  const detector::FolderNote note = detector::FolderNote::read(settings);
   if (!survey.revision.is_applied() && !note.revision.is_applied()) {
     if (settings.detects()) {
       std::ignore = ActorRemoval(settings, own_texts(settings.cluster, survey), options.actors_down);
@@ -242,11 +243,11 @@ int reload(const std::filesystem::path& cluster, std::optional<service::NodeName
   return reload_nodes(settings, loaded, excused).is_whole ? status : 1;
 }
 
-ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list) {
-  const ingest::PrefixList listed = list.empty() ? ingest::PrefixList() : ingest::read_prefix_file(list);
-  ingest::PrefixList::Builder all;
+detector::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list) {
+  const detector::PrefixList listed = list.empty() ? detector::PrefixList() : detector::read_prefix_file(list);
+  detector::PrefixList::Builder all;
   for (const std::string& prefix : prefixes) {
-    all.add(ingest::Prefix::parse(prefix));
+    all.add(detector::Prefix::parse(prefix));
   }
   for (std::size_t i = 0; i < listed.size(); ++i) {
     all.add(listed[i]);
@@ -254,30 +255,30 @@ ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, cons
   return std::move(all).finish();
 }
 
-int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
-                    const ingest::PrefixList& prefixes) {
+int change_prefixes(const std::filesystem::path& cluster, detector::PrefixChange::Kind kind,
+                    const detector::PrefixList& prefixes) {
   if (prefixes.size() == 0) {
     throw Error("name some prefixes, or a list of them with --file");
   }
   std::string body;
   for (std::size_t i = 0; i < prefixes.size(); ++i) {
     body +=
-        fmt::format("{} {}\n", kind == ingest::PrefixChange::Kind::kAdd ? "add" : "retire", prefixes[i].to_string());
+        fmt::format("{} {}\n", kind == detector::PrefixChange::Kind::kAdd ? "add" : "retire", prefixes[i].to_string());
   }
-  if (body.size() > service::kMaxSignedBodyBytes) {
+  if (body.size() > detector::kMaxSignedBodyBytes) {
     throw Error(fmt::format("nothing was changed, because one change can have {} MiB of text at most; divide the list",
-                            service::kMaxSignedBodyBytes >> 20U));
+                            detector::kMaxSignedBodyBytes >> 20U));
   }
   const Settings settings = running_settings(Settings::load(cluster));
   settings.require_detector();
-  const std::vector<service::NodeName> running = running_followers(settings);
-  const service::Answer answer = send_prefixes(settings, running, body);
+  const std::vector<detector::NodeName> running = running_followers(settings);
+  const detector::HttpAnswer answer = send_prefixes(settings, running, body);
   if (!answer.ok()) {
     return report_failure(answer);
   }
   fmt::print("Changes recorded: {}\nSpare keys: {}\n", grouped(answer.body.value("changed", 0U)),
              grouped(answer.body.value("room", 0U)));
-  const std::size_t all = service::followers_of(settings.cluster).size();
+  const std::size_t all = detector::followers_of(settings.cluster).size();
   const std::size_t done =
       running.size() - await_followers(settings, running, answer.body.value("prefix_changes", 0U)).size();
   fmt::print("{} of {} replicas{} use them.{}\n", done, all,

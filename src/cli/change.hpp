@@ -17,14 +17,14 @@ int check(const std::filesystem::path& cluster);
 
 /// Has every node read its files again, and revokes the tokens that these lack. In a cluster that has a revision, it
 /// first applies any change. The node `excused` need not be running.
-int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused = {},
+int reload(const std::filesystem::path& cluster, std::optional<detector::NodeName> excused = {},
            const ApplyOptions& options = {});
 
 /// Those on the command line, and those in the prefix file `list` if there is one.
-ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list);
+detector::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list);
 
 /// Has a replica record the changes with the witnesses, and waits a little for the running nodes to follow.
-int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
-                    const ingest::PrefixList& prefixes);
+int change_prefixes(const std::filesystem::path& cluster, detector::PrefixChange::Kind kind,
+                    const detector::PrefixList& prefixes);
 
 }  // namespace tallycast::cli

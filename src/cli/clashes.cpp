@@ -54,9 +54,9 @@ class TakenPorts {
 
 }  // namespace
 
-void refuse_clashes(const service::Settings& settings) {
+void refuse_clashes(const detector::Settings& settings) {
   TakenPorts places;
-  for (const service::NodeName name : service::names_of(settings.cluster)) {
+  for (const detector::NodeName name : detector::names_of(settings.cluster)) {
     const NodeSpec& node = name.in(settings.cluster);
     places.take_port(node, "UDP", node.address, name.to_string());
     if (!node.http.empty()) {
@@ -68,7 +68,7 @@ void refuse_clashes(const service::Settings& settings) {
       throw Error(fmt::format("{} needs a data_dir", name.to_string()));
     }
   }
-  for (const service::InputSpec& input : settings.inputs) {
+  for (const detector::InputSpec& input : settings.inputs) {
     if (!input.outdated.empty()) {
       throw Error(input.outdated);
     }

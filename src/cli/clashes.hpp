@@ -6,6 +6,6 @@
 namespace tallycast::cli {
 
 /// Throws Error, naming both users. Nodes do not ask this, since one that starts alone does no harm.
-void refuse_clashes(const service::Settings& settings);
+void refuse_clashes(const detector::Settings& settings);
 
 }  // namespace tallycast::cli

@@ -17,17 +17,17 @@ namespace tallycast::cli {
 class ClusterEdit {
  public:
   explicit ClusterEdit(const std::filesystem::path& file)
-      : settings_(service::Settings::load(file)), lock_(settings_.file.parent_path()), text_(read_text_file(file)) {
+      : settings_(detector::Settings::load(file)), lock_(settings_.file.parent_path()), text_(read_text_file(file)) {
     // Another edit may have ended just before the lock was taken.
-    settings_ = service::Settings::load(file);
+    settings_ = detector::Settings::load(file);
   }
 
-  [[nodiscard]] const service::Settings& settings() const { return settings_; }
+  [[nodiscard]] const detector::Settings& settings() const { return settings_; }
   [[nodiscard]] const std::string& text() const { return text_; }
 
   /// Replaces the file, if `text` reads back as it is meant.
-  void commit(const std::string& text, const std::function<bool(const service::Settings&)>& is_as_meant) const {
-    replace_cluster_file(settings_.file, text, [&](const service::Settings& next) {
+  void commit(const std::string& text, const std::function<bool(const detector::Settings&)>& is_as_meant) const {
+    replace_cluster_file(settings_.file, text, [&](const detector::Settings& next) {
       if (!is_as_meant(next)) {
         throw Error(fmt::format("{} is laid out in a way that this command cannot change. Edit it by hand, and reload",
                                 settings_.file.string()));
@@ -37,7 +37,7 @@ class ClusterEdit {
   }
 
  private:
-  service::Settings settings_;
+  detector::Settings settings_;
   Folder lock_;
   std::string text_;
 };

@@ -8,7 +8,7 @@
 
 #include "cli/cluster_document.hpp"
 #include "detector/bans/order_store.hpp"
-#include "detector/node/prefix_map.hpp"
+#include "detector/prefix_map/prefix_map.hpp"
 #include "process/ports.hpp"
 #include "runtime/api/catalog.hpp"
 #include "runtime/api/control_register.hpp"
@@ -140,7 +140,8 @@ class Workshop {
     std::optional<Cell> cell;
     source.await([&] { return (cell = register_of(*source.replica_, 0).read(name, {}, kCopyPatience)).has_value(); });
     const auto set = [&](const Cell& now) {
-      const std::string value = name == act::kOrdersCell ? act::moved_orders(*cell, now.history) : cell->value;
+      const std::string value =
+          name == detector::kOrdersCell ? detector::moved_orders(*cell, now.history) : cell->value;
       return now.value == value ? std::nullopt : std::optional(value);
     };
     await([&] { return register_of(*replica_, 0).update(name, {}, set, kCopyPatience).has_value(); });
@@ -195,7 +196,7 @@ std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const MakeT
     // The other cells are in shard 0.
     for (const Cut::NamedCell& cell : source.cut(0).cells) {
       if (const std::string name(cell.name.begin(), cell.name.end());
-          !name.starts_with(service::kPrefixesName) && name != kCatalogName) {
+          !name.starts_with(detector::kPrefixesName) && name != kCatalogName) {
         target.copy_cell(name, source);
       }
     }

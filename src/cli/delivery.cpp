@@ -12,9 +12,9 @@ namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::NodeName;
-using service::Revision;
-using service::Settings;
+using detector::NodeName;
+using detector::Revision;
+using detector::Settings;
 
 /// A node with a full routing table and a busy host needs seconds to take new rules.
 constexpr Duration kTakeLimit = 30s;
@@ -23,15 +23,15 @@ constexpr const char* kTheWitnesses = "the witnesses' register";
 
 /// The replicas of a library's cluster may serve no HTTP, and take no token then.
 std::vector<NodeName> servers_of(const Cluster& cluster) {
-  std::vector<NodeName> nodes = service::names_of(cluster);
+  std::vector<NodeName> nodes = detector::names_of(cluster);
   std::erase_if(nodes, [&](NodeName node) { return node.in(cluster).http.empty(); });
   return nodes;
 }
 
 /// Returns those that may still run without it. One that is stopping takes the revocations, though it refuses the rest.
-std::vector<NodeName> give_to_retired(const service::Client& client, std::span<const NodeName> nodes,
+std::vector<NodeName> give_to_retired(const detector::Client& client, std::span<const NodeName> nodes,
                                       const Revision& revision) {
-  const std::vector<service::Answer> answers = service::give_revision(client, nodes, revision, kSurveyLimit);
+  const std::vector<detector::HttpAnswer> answers = detector::give_revision(client, nodes, revision, kSurveyLimit);
   std::vector<NodeName> silent;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (answers[i].status == 0 && !is_stopped(nodes[i].in(client.cluster()))) {
@@ -41,15 +41,15 @@ std::vector<NodeName> give_to_retired(const service::Client& client, std::span<c
   return silent;
 }
 
-bool save(const service::Client& client, std::vector<NodeName> nodes, const Revision& revision) {
-  std::erase_if(nodes, std::not_fn(service::reads_witnesses));
+bool save(const detector::Client& client, std::vector<NodeName> nodes, const Revision& revision) {
+  std::erase_if(nodes, std::not_fn(detector::reads_witnesses));
   nodes.resize(std::min(nodes.size(), kWitnesses));
-  return std::ranges::any_of(service::give_revision(client, nodes, revision, kTakeLimit, {.saves = true}),
-                             [](const service::Answer& answer) { return answer.body.value("saved", false); });
+  return std::ranges::any_of(detector::give_revision(client, nodes, revision, kTakeLimit, {.saves = true}),
+                             [](const detector::HttpAnswer& answer) { return answer.body.value("saved", false); });
 }
 
 void note(const Settings& files, const Revision& revision, const std::set<std::string>& owed) try {
-  service::FolderNote{revision, owed}.write(files);
+  detector::FolderNote{revision, owed}.write(files);
 } catch (const Error& error) {
   fmt::print(stderr, "Warning: the next `apply` from this folder may need --overwrite: {}\n", error.what());
 }
@@ -70,13 +70,13 @@ bool is_stopped(const NodeSpec& node) {
   return PortProbe(HostPort::parse(node.http).socket_address(), SOCK_STREAM).outcome(1s) == ECONNREFUSED;
 }
 
-Survey Survey::of(const Settings& files) {
-  const Revision noted = service::FolderNote::read(files).revision;
+RunningState RunningState::of(const Settings& files) {
+  const Revision noted = detector::FolderNote::read(files).revision;
   const std::vector<NodeName> all = servers_of(files.cluster);
-  const auto loans = service::ask_for_loans(service::Client(files.cluster), all, {noted.variant()}, kSurveyLimit);
-  Survey survey;
+  const auto loans = detector::ask_for_loans(detector::Client(files.cluster), all, {noted.variant()}, kSurveyLimit);
+  RunningState survey;
   for (std::size_t i = 0; i < all.size(); ++i) {
-    if (const std::optional<service::Loan>& loan = loans[i]) {
+    if (const std::optional<detector::Loan>& loan = loans[i]) {
       survey.nodes.push_back(all[i]);
       if (auto next = advanced(survey.revision, loan->revision ? *loan->revision : noted, files.cluster)) {
         survey.revision = *std::move(next);
@@ -88,10 +88,11 @@ Survey Survey::of(const Settings& files) {
   return survey;
 }
 
-Delivery Delivery::make(const Settings& files, const Survey& survey, const Revision& revision, Options options) {
-  const service::Client client(files.cluster);
-  Delivery delivery{.missing = servers_of(files.cluster)};
-  std::set<std::string> owed = service::FolderNote::read(files).owed;
+RevisionDelivery RevisionDelivery::make(const Settings& files, const RunningState& survey, const Revision& revision,
+                                        Options options) {
+  const detector::Client client(files.cluster);
+  RevisionDelivery delivery{.missing = servers_of(files.cluster)};
+  std::set<std::string> owed = detector::FolderNote::read(files).owed;
   std::vector<NodeName> retired = retired_servers_of(files.cluster);
   if (options.revokes) {
     std::ranges::transform(retired, std::inserter(owed, owed.end()), &NodeName::to_string);
@@ -100,8 +101,8 @@ Delivery Delivery::make(const Settings& files, const Survey& survey, const Revis
   }
   // First, in case the command is killed.
   note(files, revision, owed);
-  delivery.answers = service::give_revision(client, survey.nodes, revision, kTakeLimit,
-                                            {options.vouches ? survey.nonces : std::vector<std::string>()});
+  delivery.answers = detector::give_revision(client, survey.nodes, revision, kTakeLimit,
+                                             {options.vouches ? survey.nonces : std::vector<std::string>()});
   for (std::size_t i = 0; i < survey.nodes.size(); ++i) {
     if (delivery.answers[i].ok()) {
       std::erase(delivery.missing, survey.nodes[i]);

@@ -11,24 +11,24 @@ namespace tallycast::cli {
 
 /// A retired replica that was cut off has not heard of it, and still takes tokens. Only the operator can know that a
 /// silent one is gone, and says so by deleting its `http`.
-std::vector<service::NodeName> retired_servers_of(const Cluster& cluster);
+std::vector<detector::NodeName> retired_servers_of(const Cluster& cluster);
 
 /// Its host refuses the connection. One that is only silent may run on by its old tokens and addresses.
 bool is_stopped(const NodeSpec& node);
 
 /// What the running nodes have.
-struct Survey {
+struct RunningState {
   /// Those that answer. A dead host would hold up each later call for its whole limit.
-  std::vector<service::NodeName> nodes;
+  std::vector<detector::NodeName> nodes;
   /// All of theirs, merged.
-  service::Revision revision;
-  service::Grants known;
+  detector::Revision revision;
+  detector::Grants known;
   std::vector<std::string> nonces;
 
-  static Survey of(const service::Settings& files);
+  static RunningState of(const detector::Settings& files);
 };
 
-struct Delivery {
+struct RevisionDelivery {
   struct Options {
     /// The revision revokes something that this folder has not seen confirmed.
     bool revokes = false;
@@ -39,16 +39,16 @@ struct Delivery {
   };
 
   /// One for each node of the survey.
-  std::vector<service::Answer> answers;
+  std::vector<detector::HttpAnswer> answers;
   /// Every node that has not taken it.
-  std::vector<service::NodeName> missing;
+  std::vector<detector::NodeName> missing;
   /// Names all that have not confirmed a revocation of this command, or of an earlier one from this folder. Empty if
   /// there are none.
   std::string failure;
 
   /// Also notes the revision beside the files.
-  static Delivery make(const service::Settings& files, const Survey& survey, const service::Revision& revision,
-                       Options options);
+  static RevisionDelivery make(const detector::Settings& files, const RunningState& survey,
+                               const detector::Revision& revision, Options options);
 };
 
 }  // namespace tallycast::cli

@@ -19,9 +19,9 @@ namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::Answer;
-using service::Json;
-using service::NodeName;
+using detector::HttpAnswer;
+using detector::Json;
+using detector::NodeName;
 
 constexpr double kLimitPacketsPerSecond = 50'000;
 constexpr auto kPatience = 30s;
@@ -48,7 +48,7 @@ class Demo {
   Demo(const LocalPlan& plan, DemoTraffic traffic)
       : traffic_(std::move(traffic)),
         cluster_(plan),
-        replicas_(service::names_of(cluster_.settings().cluster, Role::kReplica)) {
+        replicas_(detector::names_of(cluster_.settings().cluster, Role::kReplica)) {
     if (plan.aggregators > 1) {
       stateless_casualties_.push_back({Role::kAggregator, 0});
     }
@@ -64,17 +64,17 @@ class Demo {
  private:
   /// Asks every replica until all of their answers pass.
   template <typename Test>
-  std::vector<Answer> await_all(const service::Call& call, std::string_view claim, Test passes) const {
+  std::vector<HttpAnswer> await_all(const detector::Call& call, std::string_view claim, Test passes) const {
     for (const Time deadline = Clock::now() + kPatience;; cluster_.pause(20ms)) {
-      std::vector<Answer> answers = cluster_.client().ask_all(replicas_, call);
+      std::vector<HttpAnswer> answers = cluster_.client().ask_all(replicas_, call);
       const auto other =
-          std::ranges::find_if(answers, [&](const Answer& one) { return !one.ok() || !passes(one.body); });
+          std::ranges::find_if(answers, [&](const HttpAnswer& one) { return !one.ok() || !passes(one.body); });
       if (other == answers.end()) {
         return answers;
       }
       if (Clock::now() > deadline) {
         throw Error(fmt::format("expected that {}, but replica {} answers {:.400}", claim, other - answers.begin(),
-                                service::to_text(other->body)));
+                                detector::to_text(other->body)));
       }
     }
   }
@@ -95,7 +95,7 @@ class Demo {
     });
     double longest_delay = 0;
     double largest_share = 0;
-    for (const Answer& answer : answers) {
+    for (const HttpAnswer& answer : answers) {
       const Json& alert = answer.body.at("alerts").front();
       absl::Time started;
       absl::ParseTime(absl::RFC3339_full, alert.at("started").get<std::string>(), &started, nullptr);
@@ -115,9 +115,9 @@ class Demo {
     const Counts counts{1500, 1};
     const Json item = {
         {"prefix", traffic_.prefixes()[prefix].to_string()}, {"bytes", counts.bytes}, {"packets", counts.packets}};
-    const Answer answer = cluster_.client().ask(
+    const HttpAnswer answer = cluster_.client().ask(
         replica,
-        {"/v1/publish", {}, service::Method::kPost, service::to_text({{"counts", Json::array({item})}}), kPatience});
+        {"/v1/publish", {}, detector::Method::kPost, detector::to_text({{"counts", Json::array({item})}}), kPatience});
     if (!answer.ok()) {
       throw Error(fmt::format("a publish at {} failed: {}", replica.to_string(), answer.error()));
     }
@@ -165,8 +165,8 @@ class Demo {
   }
 
   void await_exact_totals() const {
-    service::Call call{.path = "/v1/totals"};
-    for (const ingest::Prefix& prefix : traffic_.prefixes()) {
+    detector::Call call{.path = "/v1/totals"};
+    for (const detector::Prefix& prefix : traffic_.prefixes()) {
       call.query.emplace_back("prefix", prefix.to_string());
     }
     const auto counts_of = [](const Json& total) { return Counts{total.at("bytes"), total.at("packets")}; };
@@ -184,7 +184,7 @@ class Demo {
 std::filesystem::path make_scratch_folder() {
   std::string path = std::filesystem::temp_directory_path() / "tallycast-demo-XXXXXX";
   if (::mkdtemp(path.data()) == nullptr) {
-    throw Error(fmt::format("cannot make {}: {}", path, ingest::last_system_error()));
+    throw Error(fmt::format("cannot make {}: {}", path, detector::last_system_error()));
   }
   return path;
 }
@@ -202,7 +202,7 @@ int demo(std::optional<std::uint16_t> replicas, std::optional<std::uint16_t> agg
   int status = 0;
   try {
     DemoTraffic traffic;
-    ingest::write_prefix_file(plan.deployment.prefixes, ingest::PrefixList(traffic.prefixes()));
+    detector::write_prefix_file(plan.deployment.prefixes, detector::PrefixList(traffic.prefixes()));
     traffic.write_capture(plan.pcap);
     say("Starting 2 switches, 3 witnesses{} and {} replicas on loopback, each its own process.",
         plan.aggregators > 0 ? fmt::format(", {} aggregators", *plan.aggregators) : "", count);

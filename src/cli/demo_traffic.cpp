@@ -24,9 +24,9 @@ constexpr std::uint16_t kFloodPacketBytes = 60;
 
 DemoTraffic::DemoTraffic() : totals_(kCustomers + 1) {
   for (std::uint32_t i = 0; i < kCustomers; ++i) {
-    prefixes_.push_back(ingest::Prefix::parse(fmt::format("198.18.{}.0/24", i)));
+    prefixes_.push_back(detector::Prefix::parse(fmt::format("198.18.{}.0/24", i)));
   }
-  prefixes_.push_back(ingest::Prefix::parse("203.0.113.0/24"));
+  prefixes_.push_back(detector::Prefix::parse("203.0.113.0/24"));
 }
 
 void DemoTraffic::write_capture(const std::filesystem::path& file) {

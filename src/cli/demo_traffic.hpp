@@ -23,13 +23,13 @@ class DemoTraffic {
   /// Adds counts that reach the cluster by another way.
   void add(std::size_t prefix, Counts counts) { totals_.at(prefix) += counts; }
 
-  [[nodiscard]] const std::vector<ingest::Prefix>& prefixes() const { return prefixes_; }
-  [[nodiscard]] const ingest::Prefix& victim() const { return prefixes_.back(); }
+  [[nodiscard]] const std::vector<detector::Prefix>& prefixes() const { return prefixes_; }
+  [[nodiscard]] const detector::Prefix& victim() const { return prefixes_.back(); }
   /// What every replica should end with, for each of prefixes().
   [[nodiscard]] const std::vector<Counts>& totals() const { return totals_; }
 
  private:
-  std::vector<ingest::Prefix> prefixes_;
+  std::vector<detector::Prefix> prefixes_;
   std::vector<Counts> totals_;
 };
 

@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
+#include "detector/api/prefix_api.hpp"
 #include "detector/config/rules_file.hpp"
-#include "detector/node/prefix_api.hpp"
 #include "detector/policy/config.hpp"
 #include "detector/prefixes/prefix_file.hpp"
 #include "protocol/fast/signal/view.hpp"
@@ -22,7 +22,7 @@ std::string numbered(std::string_view stem, unsigned numbering, std::string_view
 }
 
 /// Shards divide all keys evenly, so spare ones must not be so many that they leave the last shards with no traffic.
-std::uint32_t default_spare_keys(const ingest::PrefixList& prefixes, std::uint8_t shards) {
+std::uint32_t default_spare_keys(const detector::PrefixList& prefixes, std::uint8_t shards) {
   const std::size_t fewest = shards == 1 ? 4096 : 16;
   constexpr std::size_t kMost = 65'536;
   constexpr std::size_t kPrefixesForEach = 16;
@@ -31,20 +31,20 @@ std::uint32_t default_spare_keys(const ingest::PrefixList& prefixes, std::uint8_
 
 /// Topics divide all keys evenly, spare ones too. So for the listed prefixes to fill as many topics as were asked for,
 /// the spare keys get further ones of the same size.
-std::uint32_t topics_with_spares(std::uint32_t asked, const ingest::PrefixTable& table) {
+std::uint32_t topics_with_spares(std::uint32_t asked, const detector::PrefixTable& table) {
   const std::uint64_t topics = std::min(asked, table.base_keys());
   return asked == 1 ? 1 : static_cast<std::uint32_t>(topics * table.keys() / table.base_keys());
 }
 
 std::string rules_text(const DeploymentOptions& options) {
-  const double window_ms = std::chrono::duration<double, std::milli>(service::kDefaultWindow).count();
-  return service::RulesFile::text_for(options.threshold_pps.value_or(0), options.threshold_mbps.value_or(0),
-                                      options.window_ms.value_or(window_ms));
+  const double window_ms = std::chrono::duration<double, std::milli>(detector::kDefaultWindow).count();
+  return detector::RulesFile::text_for(options.threshold_pps.value_or(0), options.threshold_mbps.value_or(0),
+                                       options.window_ms.value_or(window_ms));
 }
 
 /// Judges the rules that `settings` names, or else those that the options would write in their place.
-void require_rules(service::Settings settings, const ingest::PrefixTable& table, const DeploymentOptions& options,
-                   act::Misfits* misfits = nullptr) {
+void require_rules(detector::Settings settings, const detector::PrefixTable& table, const DeploymentOptions& options,
+                   detector::Misfits* misfits = nullptr) {
   const std::filesystem::path draft = options.dir / "rules-of-options.toml";
   const absl::Cleanup remove_draft = [&] {
     std::error_code ignored;
@@ -53,7 +53,7 @@ void require_rules(service::Settings settings, const ingest::PrefixTable& table,
   if (options.sets_rules() && options.rules.empty()) {
     replace_file(settings.rules_file = draft, rules_text(options));
   }
-  std::ignore = service::RulesFile::load(settings).compile(table, misfits);
+  std::ignore = detector::RulesFile::load(settings).compile(table, misfits);
 }
 
 void write_rules(const DeploymentOptions& options) {
@@ -105,14 +105,14 @@ void warn_of_meters(const Cluster& cluster) {
 
 std::string prefix_file_name(unsigned numbering) { return numbered("prefixes", numbering, ".packed"); }
 
-Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
+Cluster new_cluster(const detector::PrefixList& prefixes, const DeploymentOptions& options) {
   const auto shards = static_cast<std::uint8_t>(options.shards.value_or(1));
-  const ingest::PrefixTable table(prefixes, options.spare_keys.value_or(default_spare_keys(prefixes, shards)));
+  const detector::PrefixTable table(prefixes, options.spare_keys.value_or(default_spare_keys(prefixes, shards)));
   Cluster cluster{.key = make_cluster_key(), .shards = shards, .name = make_cluster_name()};
   if (table.keys() < shards) {
     throw Error(fmt::format("{} shards need at least as many prefixes and spare keys", shards));
   }
-  cluster.variables = {{std::string(service::kTrafficVariable), table.keys(),
+  cluster.variables = {{std::string(detector::kTrafficVariable), table.keys(),
                         std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards),
                         table.schema()}};
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
@@ -125,15 +125,15 @@ std::filesystem::path as_named_in(const std::filesystem::path& dir, const std::f
   return path.string().starts_with(start) ? std::filesystem::path(path.string().substr(start.size())) : path;
 }
 
-void require_new_rules(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
+void require_new_rules(const Cluster& cluster, const detector::PrefixList& prefixes, const DeploymentOptions& options) {
   if (options.sets_rules() || !options.rules.empty()) {
     const auto spare_keys = static_cast<std::uint32_t>(cluster.variables.front().keys - prefixes.size());
-    require_rules({.cluster = cluster, .rules_file = options.rules}, ingest::PrefixTable(prefixes, spare_keys),
+    require_rules({.cluster = cluster, .rules_file = options.rules}, detector::PrefixTable(prefixes, spare_keys),
                   options);
   }
 }
 
-void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
+void write_deployment(const Cluster& cluster, const detector::PrefixList& prefixes, const DeploymentOptions& options,
                       std::string_view inputs) {
   cluster.validate();
   std::filesystem::create_directories(options.dir);
@@ -144,19 +144,19 @@ void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes
   } else {
     rules = absolute(options.rules);
   }
-  const unsigned numbering = ingest::numbering_of(cluster.variables.front().schema);
-  ingest::write_packed_prefixes(options.dir / prefix_file_name(numbering), prefixes);
+  const unsigned numbering = detector::numbering_of(cluster.variables.front().schema);
+  detector::write_packed_prefixes(options.dir / prefix_file_name(numbering), prefixes);
   if (!exists(options.dir / kTokenFileName)) {
     replace_file(options.dir / kTokenFileName, to_hex(make_cluster_key()) + "\n", Readers::kOwnerOnly);
   }
-  const auto first = service::TokenSpec::of({"admin", service::TokenRole::kOperate},
-                                            service::load_token(options.dir / kTokenFileName));
+  const auto first = detector::TokenSpec::of({"admin", detector::TokenRole::kOperate},
+                                             detector::load_token(options.dir / kTokenFileName));
   const ServiceFiles files{{}, prefix_file_name(numbering), {}, rules};
   save_cluster(cluster, options.dir / kClusterFileName, files.section().append(first.text()).append(inputs));
   warn_of_meters(cluster);
 }
 
-void rewrite_deployment(const service::Settings& old, const Cluster& cluster, const ingest::PrefixList& prefixes,
+void rewrite_deployment(const detector::Settings& old, const Cluster& cluster, const detector::PrefixList& prefixes,
                         const DeploymentOptions& options, std::string_view inputs) {
   cluster.validate();
   Section top = Section::parse(old.file);
@@ -164,34 +164,34 @@ void rewrite_deployment(const service::Settings& old, const Cluster& cluster, co
   ServiceFiles files{path_in(service, "token_file"), path_in(service, "prefix_file"), path_in(service, "changes_file"),
                      path_in(service, "rules_file")};
   if (!options.prefixes.empty()) {
-    files.prefixes = prefix_file_name(ingest::numbering_of(old.traffic().schema));
+    files.prefixes = prefix_file_name(detector::numbering_of(old.traffic().schema));
   }
   if (options.sets_rules() || !options.rules.empty()) {
     files.rules = options.sets_rules() ? std::filesystem::path(kRulesFileName) : absolute(options.rules);
   }
   std::string tokens;
-  std::ranges::for_each(old.tokens, [&](const service::TokenSpec& token) { tokens += token.text(); });
+  std::ranges::for_each(old.tokens, [&](const detector::TokenSpec& token) { tokens += token.text(); });
   const std::string text =
       fmt::format("{}\n{}{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}),
                   files.section(), tokens, inputs);
-  replace_cluster_file(old.file, text, [&](const service::Settings& next) {
-    const std::string cache = service::local_prefixes(old.cluster);
+  replace_cluster_file(old.file, text, [&](const detector::Settings& next) {
+    const std::string cache = detector::local_prefixes(old.cluster);
     // With no cache, only the witnesses know whether a prefix that the rules name has been added.
-    act::Misfits tolerated;
-    require_rules(next, *service::PrefixMap(next, next.table_of(prefixes, next.prefix_file), cache).table(), options,
+    detector::Misfits tolerated;
+    require_rules(next, *detector::PrefixMap(next, next.table_of(prefixes, next.prefix_file), cache).table(), options,
                   cache.empty() ? &tolerated : nullptr);
     if (options.sets_rules()) {
       write_rules(options);
     }
     if (!options.prefixes.empty()) {
-      ingest::write_packed_prefixes(next.prefix_file, prefixes);
+      detector::write_packed_prefixes(next.prefix_file, prefixes);
     }
   });
   warn_of_meters(cluster);
 }
 
 void replace_cluster_file(const std::filesystem::path& file, std::string_view text,
-                          const std::function<void(const service::Settings&)>& accept) {
+                          const std::function<void(const detector::Settings&)>& accept) {
   const std::filesystem::path draft = file.string() + ".draft";
   const absl::Cleanup remove_draft = [&] {
     std::error_code ignored;
@@ -199,7 +199,7 @@ void replace_cluster_file(const std::filesystem::path& file, std::string_view te
   };
   replace_file(draft, text);
   try {
-    const auto next = service::Settings::load(draft);
+    const auto next = detector::Settings::load(draft);
     if (accept) {
       accept(next);
     }

@@ -19,7 +19,7 @@ inline constexpr std::size_t kDefaultSwitches = 2;
 inline constexpr std::uint16_t kFirstPort = 7400;
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
-using service::kTokenFileName;
+using detector::kTokenFileName;
 inline constexpr std::string_view kAuthorityFileName = "ca.pem";
 inline constexpr std::string_view kRulesFileName = "rules.toml";
 
@@ -44,7 +44,7 @@ struct DeploymentOptions {
 };
 
 /// A new name and key, and the program's variables, for counting `prefixes`. It has no nodes yet.
-Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options);
+Cluster new_cluster(const detector::PrefixList& prefixes, const DeploymentOptions& options);
 
 /// What a new replica of this cluster takes.
 inline Takes usual_intake(const Cluster& cluster) {
@@ -56,19 +56,19 @@ std::filesystem::path as_named_in(const std::filesystem::path& dir, const std::f
 
 /// Writes the files of a new cluster, with `inputs` at the end of the cluster file. A token or rules that are there
 /// already are kept, except that a threshold or window in `options` replaces the rules.
-void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options,
+void write_deployment(const Cluster& cluster, const detector::PrefixList& prefixes, const DeploymentOptions& options,
                       std::string_view inputs = {});
 
 /// Replaces the cluster file of `old`, which goes on naming the same files unless `options` give others. Changes
 /// nothing if the nodes could not start from the result.
-void rewrite_deployment(const service::Settings& old, const Cluster& cluster, const ingest::PrefixList& prefixes,
+void rewrite_deployment(const detector::Settings& old, const Cluster& cluster, const detector::PrefixList& prefixes,
                         const DeploymentOptions& options, std::string_view inputs);
 
 /// Replaces the cluster file by `text` if that loads, and `accept` does not throw. The caller holds the folder's lock.
 void replace_cluster_file(const std::filesystem::path& file, std::string_view text,
-                          const std::function<void(const service::Settings&)>& accept = {});
+                          const std::function<void(const detector::Settings&)>& accept = {});
 
 /// Throws Error if the options give a new cluster rules that its nodes would refuse.
-void require_new_rules(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options);
+void require_new_rules(const Cluster& cluster, const detector::PrefixList& prefixes, const DeploymentOptions& options);
 
 }  // namespace tallycast::cli

@@ -15,7 +15,7 @@
 namespace tallycast::cli {
 namespace {
 
-using ingest::Address;
+using detector::Address;
 using Keys = std::map<std::string, std::string>;
 
 /// Uptimes may count whole seconds, and the replicas answer at different moments.
@@ -36,31 +36,31 @@ struct Drafted {
     return declared.empty() ? address.to_string() : declared;
   }
 
-  /// As Hearing's.
+  /// As HeardSender's.
   std::string declared;
   /// Only those that are not declared.
   std::set<Address> from;
   std::optional<Address> agent;
   /// It shares a source address with another.
   bool needs_agent = false;
-  std::vector<const Hearing*> hearings;
-  ingest::Proposal proposal;
+  std::vector<const HeardSender*> hearings;
+  detector::RouterProposal proposal;
 };
 
 /// A router may send to each replica from another address. Routers that were configured from one template may share
 /// an agent address, but not their start too.
-bool are_one_router(const Hearing& one, const Hearing& other) {
+bool are_one_router(const HeardSender& one, const HeardSender& other) {
   return one.sender == other.sender ||
          (one.started_ms && other.started_ms && one.sender.agent == other.sender.agent &&
           one.sender.agent != Address{} &&
           std::abs(std::int64_t{static_cast<std::int32_t>(*one.started_ms - *other.started_ms)}) <= kSameStartMs);
 }
 
-std::vector<Drafted> routers_in(const std::vector<Hearing>& hearings) {
-  std::map<ingest::Sender, std::vector<const Hearing*>> by_sender;
-  std::ranges::for_each(hearings, [&](const Hearing& one) { by_sender[one.sender].push_back(&one); });
+std::vector<Drafted> routers_in(const std::vector<HeardSender>& hearings) {
+  std::map<detector::Sender, std::vector<const HeardSender*>> by_sender;
+  std::ranges::for_each(hearings, [&](const HeardSender& one) { by_sender[one.sender].push_back(&one); });
   std::map<Address, std::size_t> agents_at;
-  for (const ingest::Sender& sender : std::views::keys(by_sender)) {
+  for (const detector::Sender& sender : std::views::keys(by_sender)) {
     agents_at[sender.from] += sender.agent ? 1 : 0;
   }
   std::vector<Drafted> routers;
@@ -90,8 +90,8 @@ std::vector<Drafted> routers_in(const std::vector<Hearing>& hearings) {
 
 /// Among the replicas that get about all of it, that is the one that has had it, or else the least busy.
 void choose_owner(Drafted& router, std::map<std::string, std::uint64_t>& loads) {
-  const std::uint64_t most = std::ranges::max(router.hearings, {}, &Hearing::measurements)->measurements;
-  const Hearing& best = *std::ranges::min(router.hearings, {}, [&](const Hearing* one) {
+  const std::uint64_t most = std::ranges::max(router.hearings, {}, &HeardSender::measurements)->measurements;
+  const HeardSender& best = *std::ranges::min(router.hearings, {}, [&](const HeardSender* one) {
     return std::tuple(10 * one->measurements < 9 * most, !one->has_owned, loads[one->replica]);
   });
   loads[best.replica] += best.measurements + 1;
@@ -132,7 +132,7 @@ void leave_borders_to_operator(std::vector<Drafted>& routers) {
   }
   for (Drafted& router : routers) {
     if (ports > 1 && !router.proposal.flows.empty()) {
-      router.proposal.keys["border_ports"].insert(0, fmt::format("{} # ", ingest::kUntold));
+      router.proposal.keys["border_ports"].insert(0, fmt::format("{} # ", detector::kUntold));
     }
   }
 }
@@ -190,7 +190,7 @@ std::string addresses_of(const Drafted& router) {
 
 }  // namespace
 
-std::string draft_of(const std::vector<Hearing>& hearings) {
+std::string draft_of(const std::vector<HeardSender>& hearings) {
   std::vector<Drafted> routers = routers_in(hearings);
   std::map<std::string, std::uint64_t> loads;
   std::ranges::for_each(routers, [&](Drafted& router) { choose_owner(router, loads); });

@@ -11,25 +11,25 @@
 
 #include "cli/drafted_routers.hpp"
 #include "cli/running.hpp"
+#include "detector/api/survey_api.hpp"
 #include "detector/http/http_client.hpp"
-#include "detector/node/survey_api.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
 namespace tallycast::cli {
 namespace {
 
-using service::Answer;
-using service::Json;
-using service::NodeName;
+using detector::HttpAnswer;
+using detector::Json;
+using detector::NodeName;
 
 constexpr auto kSurveyCallLimit = std::chrono::seconds(5);
 
-ingest::Address address_in(const Json& text) { return ingest::Prefix::parse(text.get<std::string>()).address(); }
+detector::Address address_in(const Json& text) { return detector::Prefix::parse(text.get<std::string>()).address(); }
 
-std::vector<NodeName> listeners_of(const service::Settings& settings) {
-  std::vector<NodeName> replicas = service::names_of(settings.cluster, Role::kReplica);
+std::vector<NodeName> listeners_of(const detector::Settings& settings) {
+  std::vector<NodeName> replicas = detector::names_of(settings.cluster, Role::kReplica);
   std::erase_if(replicas, [&](NodeName replica) {
-    return std::ranges::none_of(settings.inputs, [&](const service::InputSpec& input) {
+    return std::ranges::none_of(settings.inputs, [&](const detector::InputSpec& input) {
       return input.listener && std::ranges::count(input.replicas, replica.id) != 0;
     });
   });
@@ -47,8 +47,8 @@ bool has_owned(const Json& status, const Json& sender, NodeName replica) {
   });
 }
 
-Hearing hearing_of(const Json& sender, Time answered) {
-  Hearing hearing{.sender = {address_in(sender.at("from"))}, .measurements = sender.at("measurements")};
+HeardSender hearing_of(const Json& sender, Time answered) {
+  HeardSender hearing{.sender = {address_in(sender.at("from"))}, .measurements = sender.at("measurements")};
   if (!sender.at("agent").is_null()) {
     const auto answered_ms = static_cast<std::uint32_t>(answered.time_since_epoch() / std::chrono::milliseconds(1));
     hearing.sender.agent = address_in(sender.at("agent"));
@@ -62,14 +62,14 @@ Hearing hearing_of(const Json& sender, Time answered) {
   return hearing;
 }
 
-void add_hearings(const Answer& survey, const Answer& status, NodeName replica, const service::Settings& settings,
-                  const DraftOptions& options, std::vector<Hearing>& hearings) {
+void add_hearings(const HttpAnswer& survey, const HttpAnswer& status, NodeName replica,
+                  const detector::Settings& settings, const DraftOptions& options, std::vector<HeardSender>& hearings) {
   const std::string& name = replica.in(settings.cluster).name;
   for (const Json& sender : survey.body.value("senders", Json::array())) {
-    Hearing& hearing = hearings.emplace_back(hearing_of(sender, survey.midway));
+    HeardSender& hearing = hearings.emplace_back(hearing_of(sender, survey.midway));
     hearing.replica = name.empty() ? std::to_string(replica.id) : toml_string(name);
     hearing.has_owned = has_owned(status.body, sender, replica);
-    const ingest::Router* const router = options.all ? nullptr : settings.routers->find(hearing.sender);
+    const detector::Router* const router = options.all ? nullptr : settings.routers->find(hearing.sender);
     hearing.declared = router != nullptr ? router->name : "";
   }
 }
@@ -77,34 +77,36 @@ void add_hearings(const Answer& survey, const Answer& status, NodeName replica, 
 }  // namespace
 
 int draft_exporters(const std::filesystem::path& cluster, const DraftOptions& options) {
-  const auto settings = running_settings(service::Settings::load(cluster));
+  const auto settings = running_settings(detector::Settings::load(cluster));
   settings.require_detector();
   const std::vector<NodeName> replicas = listeners_of(settings);
-  const service::Client client = service::operator_client(settings);
-  const auto begun = client.ask_all(replicas, {.path = std::string(service::kBeginSurveyPath),
+  const detector::Client client = detector::operator_client(settings);
+  const auto begun = client.ask_all(replicas, {.path = std::string(detector::kBeginSurveyPath),
                                                .query = {{"count", std::to_string(options.seconds)}},
-                                               .method = service::Method::kPost,
+                                               .method = detector::Method::kPost,
                                                .timeout = kSurveyCallLimit});
-  if (std::ranges::none_of(begun, &Answer::ok)) {
+  if (std::ranges::none_of(begun, &HttpAnswer::ok)) {
     throw Error(fmt::format("{} cannot listen: {}", replicas.front().in_full(settings.cluster), begun.front().error()));
   }
   fmt::print(stderr, "Listening for {} s.\n", options.seconds);
   std::this_thread::sleep_for(std::chrono::seconds(options.seconds));
-  const auto found = client.ask_all(replicas, {.path = std::string(service::kSurveyPath), .timeout = kSurveyCallLimit});
+  const auto found =
+      client.ask_all(replicas, {.path = std::string(detector::kSurveyPath), .timeout = kSurveyCallLimit});
   const auto statuses = client.ask_all(replicas, {.path = "/v1/status", .timeout = kSurveyCallLimit});
 
-  std::vector<Hearing> hearings;
+  std::vector<HeardSender> hearings;
   bool is_whole = true;
   for (std::size_t nth = 0; nth < replicas.size(); ++nth) {
-    const Answer& answer = begun[nth].ok() ? found[nth] : begun[nth];
+    const HttpAnswer& answer = begun[nth].ok() ? found[nth] : begun[nth];
     if (!answer.ok() || answer.body.at("crowded").get<bool>()) {
       is_whole = false;
-      fmt::print(stderr, "The draft may lack routers of {}: {}.\n", replicas[nth].in_full(settings.cluster),
-                 answer.ok() ? fmt::format("it hears over {} senders", ingest::Survey::kMostSenders) : answer.error());
+      fmt::print(
+          stderr, "The draft may lack routers of {}: {}.\n", replicas[nth].in_full(settings.cluster),
+          answer.ok() ? fmt::format("it hears over {} senders", detector::RouterSurvey::kMostSenders) : answer.error());
     }
     add_hearings(answer, statuses[nth], replicas[nth], settings, options, hearings);
   }
-  if (std::ranges::none_of(hearings, [](const Hearing& one) { return one.declared.empty(); })) {
+  if (std::ranges::none_of(hearings, [](const HeardSender& one) { return one.declared.empty(); })) {
     const bool has_declared = !hearings.empty();
     fmt::print(stderr, "{}\n",
                has_declared ? "Every router that was heard is declared. With --all, those are drafted too."

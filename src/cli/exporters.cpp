@@ -7,8 +7,8 @@
 
 namespace tallycast::cli {
 
-using service::Json;
-using service::NodeName;
+using detector::Json;
+using detector::NodeName;
 
 std::string render_exporters(const Json& nodes, const Cluster& cluster) {
   const auto replica = [&](const Json& id) {

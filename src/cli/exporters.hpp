@@ -9,6 +9,6 @@
 namespace tallycast::cli {
 
 /// A table and an empty line, from some nodes' answers to /v1/status. Empty if none of them hears an exporter.
-std::string render_exporters(const service::Json& nodes, const Cluster& cluster);
+std::string render_exporters(const detector::Json& nodes, const Cluster& cluster);
 
 }  // namespace tallycast::cli

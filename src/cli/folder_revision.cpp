@@ -15,8 +15,8 @@ namespace tallycast::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using service::Revision;
-using service::Settings;
+using detector::Revision;
+using detector::Settings;
 using View = toml::node_view<toml::node>;
 
 void copy_key(View from, View to, std::string_view key) {
@@ -107,7 +107,7 @@ bool replace_if_older(const fs::path& file, const std::string& own, const std::s
 }  // namespace
 
 bool is_based_on(const Settings& files, const Revision& revision) {
-  const service::FolderNote note = service::FolderNote::read(files);
+  const detector::FolderNote note = detector::FolderNote::read(files);
   const Revision& base = note.revision;
   const std::string rules = files.host.rules.value_or("");
   return base.follows(revision) || note.digest == revision.digest() || note.id > revision.id() ||
@@ -119,11 +119,11 @@ bool is_based_on(const Settings& files, const Revision& revision) {
 Revision::Parts revision_from(const Settings& files, const Revision& present) {
   const Revision texts = files.as_revision();
   Revision::Parts next =
-      present.merged(service::FolderNote::read(files).revision).successor(texts.cluster(), texts.rules());
+      present.merged(detector::FolderNote::read(files).revision).successor(texts.cluster(), texts.rules());
   if (present.is_applied()) {
     next.replaced.insert(present.mark());
   }
-  next.revoked.merge(service::removals_in(files));
+  next.revoked.merge(detector::removals_in(files));
   std::ranges::for_each(files.cluster.witnesses, [&](const NodeSpec& witness) { next.left.erase(witness.address); });
   return next;
 }
@@ -132,7 +132,7 @@ Revision stored_revision(const Cluster& cluster, std::span<const fs::path> folde
   Revision latest;
   for (const fs::path& folder : folders) {
     try {
-      latest = latest.merged(service::kept_in(folder, cluster).revision);
+      latest = latest.merged(detector::kept_in(folder, cluster).revision);
     } catch (const Error& error) {
       fmt::print(stderr, "Warning: {}\n", error.what());
     }
@@ -147,16 +147,16 @@ bool bring_up_to_date(const fs::path& cluster_file, const Revision& revision) tr
   }
   const auto& [cluster, rules] = files.host;
   std::string text = with_host_parts(revision.cluster(), cluster);
-  if (service::top_value(text, "name") != files.cluster.name) {
+  if (detector::top_value(text, "name") != files.cluster.name) {
     text = with_tokens_of(text, cluster);
   }
   const std::uint64_t number = revision.id().number;
   const bool has_rules_changed =
       rules && replace_if_older(files.rules_file, *rules, with_host_parts(revision.rules(), *rules), number);
   const bool has_changed = replace_if_older(cluster_file, cluster, text, number) || has_rules_changed;
-  service::FolderNote note = service::FolderNote::read(files);
+  detector::FolderNote note = detector::FolderNote::read(files);
   note.revision = revision.merged(Revision::revoking(note.revision.revoked()))
-                      .merged(Revision::revoking(service::removals_in(files)));
+                      .merged(Revision::revoking(detector::removals_in(files)));
   note.write(files);
   return has_changed;
 } catch (const toml::parse_error& error) {

@@ -10,14 +10,14 @@
 namespace tallycast::cli {
 
 /// Those that answer, and run this numbering and the latest history of the cluster. The ones that are ready come first.
-std::vector<service::NodeName> running_followers(const service::Settings& settings);
+std::vector<detector::NodeName> running_followers(const detector::Settings& settings);
 
 /// A change is safe to repeat, so a replica that is cut off from the witnesses gives way to the next. The answer
 /// `is_lost` if any of them may have made it.
-service::Answer send_change(const service::Settings& settings, std::span<const service::NodeName> running,
-                            service::Call call);
+detector::HttpAnswer send_change(const detector::Settings& settings, std::span<const detector::NodeName> running,
+                                 detector::Call call);
 
 /// Throws Error if nothing was changed. Otherwise it says that the outcome is unknown, and returns the exit status.
-int report_failure(const service::Answer& answer);
+int report_failure(const detector::HttpAnswer& answer);
 
 }  // namespace tallycast::cli

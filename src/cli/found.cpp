@@ -17,8 +17,8 @@ namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::Answer;
-using service::NodeName;
+using detector::HttpAnswer;
+using detector::NodeName;
 
 constexpr auto kFoundPatience = 60s;
 /// A witness syncs a file and every folder above it.
@@ -30,20 +30,20 @@ constexpr auto kFoundPause = 50ms;
 class Witnesses {
  public:
   /// So many, from the id `first` on.
-  Witnesses(const service::Settings& settings, std::size_t first, std::size_t count)
-      : client_(service::operator_client(settings)) {
-    const std::vector<NodeName> names = service::names_of(settings.cluster, Role::kWitness);
+  Witnesses(const detector::Settings& settings, std::size_t first, std::size_t count)
+      : client_(detector::operator_client(settings)) {
+    const std::vector<NodeName> names = detector::names_of(settings.cluster, Role::kWitness);
     std::ranges::copy(std::span(names).subspan(first, count), std::back_inserter(all_));
   }
 
-  [[nodiscard]] std::vector<Answer> ask(const service::Call& call) const { return client_.ask_all(all_, call); }
+  [[nodiscard]] std::vector<HttpAnswer> ask(const detector::Call& call) const { return client_.ask_all(all_, call); }
 
   /// Repeats the call until all take it, or the time is up.
-  [[nodiscard]] std::vector<Answer> insist(const service::Call& call, Duration patience) const {
+  [[nodiscard]] std::vector<HttpAnswer> insist(const detector::Call& call, Duration patience) const {
     for (const Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kFoundPause)) {
-      std::vector<Answer> answers = ask(call);
-      const auto is_final = [](const Answer& one) {
-        return one.status != 0 && one.status != service::http_status::kUnavailable;
+      std::vector<HttpAnswer> answers = ask(call);
+      const auto is_final = [](const HttpAnswer& one) {
+        return one.status != 0 && one.status != detector::http_status::kUnavailable;
       };
       if (std::ranges::all_of(answers, is_final) || Clock::now() > deadline) {
         return answers;
@@ -52,10 +52,10 @@ class Witnesses {
   }
 
   /// A line for each witness that failed.
-  [[nodiscard]] std::string failures(const std::vector<Answer>& answers) const {
+  [[nodiscard]] std::string failures(const std::vector<HttpAnswer>& answers) const {
     std::string text;
     for (const NodeName witness : all_) {
-      if (const Answer& answer = answers[witness.id - all_.front().id]; !answer.ok()) {
+      if (const HttpAnswer& answer = answers[witness.id - all_.front().id]; !answer.ok()) {
         text += fmt::format("\n{}: {}", witness.to_string(), answer.error());
       }
     }
@@ -63,14 +63,14 @@ class Witnesses {
   }
 
  private:
-  service::Client client_;
+  detector::Client client_;
   std::vector<NodeName> all_;
 };
 
 /// With no identity it only asks.
-std::vector<Answer> prepare(const Witnesses& witnesses, const std::string& identity) {
-  std::vector<Answer> answers = witnesses.insist(
-      {.path = "/v1/found", .method = service::Method::kPost, .body = identity, .timeout = kTimeToPrepare},
+std::vector<HttpAnswer> prepare(const Witnesses& witnesses, const std::string& identity) {
+  std::vector<HttpAnswer> answers = witnesses.insist(
+      {.path = "/v1/found", .method = detector::Method::kPost, .body = identity, .timeout = kTimeToPrepare},
       kFoundPatience);
   if (const std::string failures = witnesses.failures(answers); !failures.empty()) {
     throw Error("the cluster is not founded; start every witness, and run this again" + failures);
@@ -79,9 +79,9 @@ std::vector<Answer> prepare(const Witnesses& witnesses, const std::string& ident
 }
 
 /// The first that is not empty.
-std::string first_of(const std::vector<Answer>& answers, const char* field) {
-  const auto found =
-      std::ranges::find_if(answers, [field](const Answer& answer) { return !answer.body.value(field, "").empty(); });
+std::string first_of(const std::vector<HttpAnswer>& answers, const char* field) {
+  const auto found = std::ranges::find_if(
+      answers, [field](const HttpAnswer& answer) { return !answer.body.value(field, "").empty(); });
   return found == answers.end() ? "" : found->body.value(field, "");
 }
 
@@ -91,10 +91,10 @@ struct Identification {
 };
 
 /// An earlier run may have put its identity into some host's file, so this one takes the same.
-Identification prepare_all(const service::Settings& settings, const Witnesses& witnesses) {
-  std::vector<Answer> answers = prepare(witnesses, "");
+Identification prepare_all(const detector::Settings& settings, const Witnesses& witnesses) {
+  std::vector<HttpAnswer> answers = prepare(witnesses, "");
   const auto are_prepared = [&answers] {
-    return std::ranges::all_of(answers, [](const Answer& answer) { return answer.body.at("prepared") == true; });
+    return std::ranges::all_of(answers, [](const HttpAnswer& answer) { return answer.body.at("prepared") == true; });
   };
   if (first_of(answers, "identity").empty()) {
     const std::string earlier = first_of(answers, "founding");
@@ -112,11 +112,11 @@ Identification prepare_all(const service::Settings& settings, const Witnesses& w
 }
 
 /// A node that does not run yet finds the revision beside its files, or borrows it.
-void apply_first_revision(const service::Settings& files) try {
-  std::ignore = service::RulesFile::load(files);
-  const Survey survey = Survey::of(files);
-  const service::Revision first(revision_from(files, survey.revision));
-  Delivery::make(files, survey, first, {});
+void apply_first_revision(const detector::Settings& files) try {
+  std::ignore = detector::RulesFile::load(files);
+  const RunningState survey = RunningState::of(files);
+  const detector::Revision first(revision_from(files, survey.revision));
+  RevisionDelivery::make(files, survey, first, {});
   fmt::print("Its files are revision {}. From now on, change them with `tallycast apply`.\n", first.id().number);
 } catch (const Error& error) {
   fmt::print(stderr, "Warning: each node runs by its own host's files until you run `tallycast apply`: {}\n",
@@ -131,12 +131,12 @@ struct Acceptance {
 };
 
 /// Prints what the shard's witnesses will do.
-void accept_in(const service::Settings& settings, std::size_t shard, bool may_give_up, Acceptance& outcome) {
+void accept_in(const detector::Settings& settings, std::size_t shard, bool may_give_up, Acceptance& outcome) {
   const Witnesses witnesses(settings, shard * kWitnesses, kWitnesses);
-  const std::vector<Answer> answers = witnesses.ask(
-      {.path = may_give_up ? "/v1/accept-loss" : "/v1/excuse-replicas", .method = service::Method::kPost});
+  const std::vector<HttpAnswer> answers = witnesses.ask(
+      {.path = may_give_up ? "/v1/accept-loss" : "/v1/excuse-replicas", .method = detector::Method::kPost});
   const auto says = [&answers](std::string_view wait, bool accepted) {
-    return std::ranges::any_of(answers, [&](const Answer& answer) {
+    return std::ranges::any_of(answers, [&](const HttpAnswer& answer) {
       // Release 0.9.0 does not say what it has accepted.
       return answer.body.value("waits_for", accepted ? "updates" : "") == wait &&
              answer.body.value("accepted", false) == accepted;
@@ -167,7 +167,7 @@ void accept_in(const service::Settings& settings, std::size_t shard, bool may_gi
 
 int found(const std::filesystem::path& cluster) {
   const Folder lock(absolute(cluster).parent_path());
-  const auto settings = service::Settings::load(cluster);
+  const auto settings = detector::Settings::load(cluster);
   if (!settings.cluster.identity.empty()) {
     fmt::print(
         "This cluster is founded already, so nothing was changed. If its witnesses wait, `tallycast status` says what "
@@ -186,20 +186,21 @@ int found(const std::filesystem::path& cluster) {
   }
   fmt::print("The cluster is founded, and {} now has its identity.\n", cluster.string());
   if (settings.detects()) {
-    apply_first_revision(service::Settings::load(cluster));
+    apply_first_revision(detector::Settings::load(cluster));
   }
-  if (!std::ranges::all_of(witnesses.insist({.path = "/readyz"}, kTimeToBegin), &Answer::ok)) {
+  if (!std::ranges::all_of(witnesses.insist({.path = "/readyz"}, kTimeToBegin), &HttpAnswer::ok)) {
     fmt::print("Copy that file to the witnesses' hosts. They begin when they see it, and no other node needs it.\n");
   }
   return 0;
 }
 
 int accept_loss(const std::filesystem::path& cluster, const NamedShards& shards) {
-  const auto settings = running_settings(service::Settings::load(cluster), Lenders::kAll);
+  const auto settings = running_settings(detector::Settings::load(cluster), Lenders::kAll);
   require_shards(shards, settings.cluster);
   // This folder may be all that is left of the latest revision, and the nodes take tokens once the witnesses begin.
-  if (const service::Revision noted = service::FolderNote::read(settings).revision; !noted.bytes().empty()) {
-    service::give_revision(service::Client(settings.cluster), Survey::of(settings).nodes, noted, kTimeToPrepare);
+  if (const detector::Revision noted = detector::FolderNote::read(settings).revision; !noted.bytes().empty()) {
+    detector::give_revision(detector::Client(settings.cluster), RunningState::of(settings).nodes, noted,
+                            kTimeToPrepare);
   }
   Acceptance outcome;
   for (std::uint8_t shard = 0; shard < settings.cluster.shards; ++shard) {

@@ -19,8 +19,8 @@
 namespace tallycast::cli {
 namespace {
 
-using service::NodeName;
-using service::Settings;
+using detector::NodeName;
+using detector::Settings;
 
 /// `text` must have exactly these replicas.
 void commit(const ClusterEdit& edit, const std::string& text, std::vector<NodeSpec> replicas) {
@@ -119,7 +119,7 @@ NodeName retire_ingress(const std::filesystem::path& file, const std::string& re
   const Cluster& cluster = edit.settings().cluster;
   const NodeName node = NodeName::find(cluster, Role::kReplica, replica);
   if (edit.settings().detects()) {
-    const act::ActionConfig actions = service::RulesFile::load(edit.settings()).actions;
+    const detector::ActionConfig actions = detector::RulesFile::load(edit.settings()).actions;
     if (!actions.watch_only() && std::ranges::count(actions.actors_in(cluster), node.id) > 0) {
       throw Error(fmt::format("{} is an actor. First name other `actors` in {}, and run tallycast reload",
                               node.in_full(cluster), edit.settings().rules_file.string()));
@@ -132,7 +132,7 @@ NodeName retire_ingress(const std::filesystem::path& file, const std::string& re
   }
   fmt::print("{} is retired. {}, and its counts stay in the totals.\n", node.in_full(cluster),
              edit.settings().detects() ? "It stops when it reloads" : "Stop its program");
-  for (const service::InputSpec& input : edit.settings().inputs) {
+  for (const detector::InputSpec& input : edit.settings().inputs) {
     const auto is_gone = [&](std::uint32_t id) { return id == node.id || cluster.replicas[id].retired; };
     if (input.pcap.empty() && std::ranges::all_of(input.replicas, is_gone)) {
       fmt::print("Nobody is left to read the input {}. Give it another replica, or remove its [[input]].\n",

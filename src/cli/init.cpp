@@ -35,7 +35,7 @@ void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) 
   fmt::print("Wrote {}. Copy the folder to each host, without api-token and keeping cluster.key private, then run:\n",
              (dir / kClusterFileName).string());
   std::set<std::pair<std::size_t, std::string>> witness_hosts;
-  for (const service::NodeName name : service::names_of(cluster)) {
+  for (const detector::NodeName name : detector::names_of(cluster)) {
     const std::string& address = name.in(cluster).address;
     fmt::print("  {:<22} tallycast {} --cluster {} --id {}\n", address, name_of(name.role), kClusterFileName, name.id);
     if (name.role == Role::kWitness) {
@@ -62,7 +62,7 @@ int init(const InitOptions& options) {
     throw Error(fmt::format("{} exists, and a new key would cut off its nodes; edit it, or choose another --dir",
                             (dir / kClusterFileName).string()));
   }
-  const ingest::PrefixList prefixes = ingest::read_prefix_file(options.deployment.prefixes);
+  const detector::PrefixList prefixes = detector::read_prefix_file(options.deployment.prefixes);
   Placement placement = (options.hosts_file.empty() ? place_nodes : place_listed_hosts)(options, prefixes.size());
   DeploymentOptions deployment = options.deployment;
   deployment.shards = placement.shards;
@@ -104,8 +104,8 @@ int init(const InitOptions& options) {
     deployment.rules.clear();
   }
   write_deployment(cluster, prefixes, deployment);
-  replace_file(dir / kAuthorityFileName, service::authority_of(cluster.key));
-  const auto settings = service::Settings::load(dir / kClusterFileName);
+  replace_file(dir / kAuthorityFileName, detector::authority_of(cluster.key));
+  const auto settings = detector::Settings::load(dir / kClusterFileName);
   // Nodes on loopback can only run here. The usual data folder is left to the service manager, which makes it.
   if (Cluster local = settings.cluster; cluster.witnesses.front().address.starts_with("127.") &&
                                         options.data_dir != InitOptions().data_dir && found(local)) {

@@ -21,7 +21,7 @@ struct InitOptions {
   std::filesystem::path hosts_file;
   std::filesystem::path paths_file;
   /// With no prefixes in a tick, no load was given.
-  Load load;
+  PlannedLoad load;
   std::uint16_t first_port = kFirstPort;
   std::filesystem::path data_dir = "/var/lib/tallycast";
 };

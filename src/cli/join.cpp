@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "cli/deployment.hpp"
-#include "detector/node/apply/join_api.hpp"
-#include "detector/node/reports/agreement.hpp"
+#include "detector/api/join_api.hpp"
+#include "detector/reports/agreement.hpp"
 #include "detector/revisions/calls.hpp"
 #include "detector/revisions/copies.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -15,8 +15,8 @@ namespace tallycast::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using service::NodeName;
-using service::Revision;
+using detector::NodeName;
+using detector::Revision;
 
 constexpr auto kCallLimit = std::chrono::seconds(10);
 
@@ -29,12 +29,12 @@ Revision borrow_from(const ClusterKey& key, const std::string& address) {
   Cluster cluster{.key = key};
   cluster.witnesses.assign(kWitnesses * kMaxShards,
                            {.http = fmt::format("{}:{}", place->resolved().host, place->port)});
-  const service::Client client(cluster);
-  service::Answer answer;
-  for (const NodeName witness : service::names_of(cluster, Role::kWitness)) {
+  const detector::Client client(cluster);
+  detector::HttpAnswer answer;
+  for (const NodeName witness : detector::names_of(cluster, Role::kWitness)) {
     answer = client.ask(witness, {.path = "/v1/status"});
     if (answer.ok()) {
-      return service::borrow_revision(client, {&witness, 1}, {}, kCallLimit);
+      return detector::borrow_revision(client, {&witness, 1}, {}, kCallLimit);
     }
     if (!answer.is_stranger) {
       break;
@@ -74,16 +74,17 @@ Informant find_source(const fs::path& file, const ClusterKey& key, Revision revi
     Section top = Section::parse(file, revision.cluster());
     Cluster cluster = read_cluster(top, unused);
     cluster.key = key;
-    const service::Client client(cluster);
-    const std::vector<NodeName> nodes = service::names_of(cluster);
-    const std::vector<service::Answer> answers = client.ask_all(nodes, {.path = "/v1/status"});
-    const auto best = std::ranges::max_element(answers, {}, service::revision_of);
+    const detector::Client client(cluster);
+    const std::vector<NodeName> nodes = detector::names_of(cluster);
+    const std::vector<detector::HttpAnswer> answers = client.ask_all(nodes, {.path = "/v1/status"});
+    const auto best = std::ranges::max_element(answers, {}, detector::revision_of);
     const NodeName node = nodes[best - answers.begin()];
-    if (Revision later = service::borrow_revision(client, {&node, 1}, revision, kCallLimit); !revision.covers(later)) {
+    if (Revision later = detector::borrow_revision(client, {&node, 1}, revision, kCallLimit); !revision.covers(later)) {
       revision = std::move(later);
       continue;
     }
-    if (service::revision_of(*best) != revision.id() || std::ranges::count_if(answers, &service::Answer::ok) < 2) {
+    if (detector::revision_of(*best) != revision.id() ||
+        std::ranges::count_if(answers, &detector::HttpAnswer::ok) < 2) {
       throw Error("too few nodes answer to tell which revision is the latest; see `tallycast status`");
     }
     return {std::move(revision), std::move(cluster), node};
@@ -123,7 +124,7 @@ int join(const JoinOptions& options) {
   const fs::path token_file = service.has("token_file") ? file_beside(service, "token_file") : "";
   const fs::path prefix_file = file_beside(service, "prefix_file");
   const fs::path rules_file = file_beside(service, "rules_file");
-  const service::HostFiles files = service::HostFiles::fetch(service::Client(cluster), node);
+  const detector::HostFiles files = detector::HostFiles::fetch(detector::Client(cluster), node);
   if (cluster.name != files.cluster_name) {
     throw Error("the cluster has been resharded or renumbered since the last change. Run `tallycast apply` first");
   }
@@ -133,7 +134,7 @@ int join(const JoinOptions& options) {
   }
   replace_file(prefix_file, files.prefixes.pack());
   replace_file(rules_file, revision.rules());
-  service::FolderNote{revision}.write({.file = file, .cluster = cluster});
+  detector::FolderNote{revision}.write({.file = file, .cluster = cluster});
   // Last, so that a command that is cut short can be run again.
   replace_file(file, revision.cluster());
   fmt::print("Wrote {} and the files beside it, as of revision {}.\n", file.string(), revision.id().number);

@@ -7,13 +7,13 @@
 
 #include "cli/text_output.hpp"
 #include "detector/alerts/advice.hpp"
+#include "detector/api/prefix_api.hpp"
 #include "detector/config/configuration.hpp"
-#include "detector/node/prefix_api.hpp"
 
 namespace tallycast::cli {
 namespace {
 
-using service::Json;
+using detector::Json;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 using Rows = std::vector<std::vector<std::string>>;
 
@@ -21,15 +21,15 @@ constexpr std::size_t kFlaggedShown = 20;
 
 Json to_json(const Rate& rate) { return {{"bits_per_s", rate.bits_per_s}, {"packets_per_s", rate.packets_per_s}}; }
 
-std::vector<Subject> subjects_of(const std::vector<std::string>& names, const detect::RuleTable& rules,
-                                 const ingest::PrefixTable& table) {
+std::vector<Subject> subjects_of(const std::vector<std::string>& names, const detector::RuleTable& rules,
+                                 const detector::PrefixTable& table) {
   std::vector<Subject> subjects;
   for (const std::string& name : names) {
     if (const Subject sum = subject_of_sum(name); rules.plan().group_of(sum)) {
       subjects.push_back(sum);
       continue;
     }
-    const std::vector<Key> keys = table.keys_within(ingest::Prefix::parse(name));
+    const std::vector<Key> keys = table.keys_within(detector::Prefix::parse(name));
     if (keys.empty()) {
       throw Error(fmt::format("{} holds no tracked prefix", name));
     }
@@ -39,11 +39,11 @@ std::vector<Subject> subjects_of(const std::vector<std::string>& names, const de
 }
 
 /// Empty for a prefix that these files do not track.
-std::optional<Subject> subject_in(const Json& peak, const ingest::PrefixTable& table) {
+std::optional<Subject> subject_in(const Json& peak, const detector::PrefixTable& table) {
   if (peak.at("prefix").is_null()) {
     return subject_of_sum(peak.at("rule").get<std::string>());
   }
-  const std::optional<Key> key = table.find(ingest::Prefix::parse(peak.at("prefix").get<std::string>()));
+  const std::optional<Key> key = table.find(detector::Prefix::parse(peak.at("prefix").get<std::string>()));
   return key ? std::optional(subject_of(*key)) : std::nullopt;
 }
 
@@ -78,15 +78,15 @@ std::string render_flagged(const Json& flagged) {
 
 }  // namespace
 
-Json advise_limits(service::Settings settings, const LimitsOptions& options, const Json& recorded) {
+Json advise_limits(detector::Settings settings, const LimitsOptions& options, const Json& recorded) {
   if (!options.rules.empty()) {
     settings.rules_file = options.rules;
     settings.host.rules.reset();
     settings.applied.reset();
   }
-  service::Configuration files = service::Configuration::load(settings, service::known_prefixes(settings));
-  const detect::RuleTable rules(std::move(files.compiled), files.rules.window);
-  std::vector<detect::RecordedPeak> peaks;
+  detector::Configuration files = detector::Configuration::load(settings, detector::known_prefixes(settings));
+  const detector::RuleTable rules(std::move(files.compiled), files.rules.window);
+  std::vector<detector::RecordedPeak> peaks;
   std::map<Subject, Json> shown;
   for (const Json& peak : recorded.at("peaks")) {
     if (const std::optional<Subject> subject = subject_in(peak, *files.table)) {
@@ -101,9 +101,9 @@ Json advise_limits(service::Settings settings, const LimitsOptions& options, con
       shown[*subject] = peak;
     }
   }
-  const detect::Advice advice = advise(rules, peaks, subjects_of(options.except, rules, *files.table));
+  const detector::Advice advice = advise(rules, peaks, subjects_of(options.except, rules, *files.table));
   Json answer{{"since", recorded.at("since")}, {"suggestions", Json::array()}, {"flagged", Json::array()}};
-  for (const detect::Suggestion& suggestion : advice.suggestions) {
+  for (const detector::Suggestion& suggestion : advice.suggestions) {
     answer["suggestions"].push_back({{"rule", suggestion.rule->name},
                                      {"sum", suggestion.is_sum},
                                      {"window_ms", Milliseconds(rules.window(*suggestion.rule)).count()},
@@ -111,7 +111,7 @@ Json advise_limits(service::Settings settings, const LimitsOptions& options, con
                                      {"highest", to_json(suggestion.highest)},
                                      {"suggested", to_json(suggestion.limit)}});
   }
-  for (const detect::WouldFlag& flag : advice.flagged) {
+  for (const detector::WouldFlag& flag : advice.flagged) {
     Json& row = answer["flagged"].emplace_back(shown.at(flag.peak.subject));
     row.update({{"rule", flag.rule->name}, {"sure", flag.is_sure}, {"needs_others", flag.needs_others}});
   }

@@ -18,7 +18,7 @@ struct LimitsOptions {
 };
 
 /// `recorded` is an answer of /v1/peaks. Throws Error for a bad rules file or prefix.
-service::Json advise_limits(service::Settings settings, const LimitsOptions& options, const service::Json& recorded);
-std::string render_limits(const service::Json& advice, const Cluster& cluster);
+detector::Json advise_limits(detector::Settings settings, const LimitsOptions& options, const detector::Json& recorded);
+std::string render_limits(const detector::Json& advice, const Cluster& cluster);
 
 }  // namespace tallycast::cli

@@ -7,7 +7,7 @@
 
 #include "protocol/fast/lane/halves.hpp"
 
-namespace tallycast {
+namespace tallycast::cli {
 namespace {
 
 constexpr double kTicksPerSecond = 100;
@@ -27,7 +27,7 @@ constexpr double kUsedPartOfSwitch = 0.45;
 
 std::size_t times(double whole, double part) { return static_cast<std::size_t>(std::ceil(whole / part)); }
 
-void require_room(std::string_view node, double datagrams, double part, const Load& load) {
+void require_room(std::string_view node, double datagrams, double part, const PlannedLoad& load) {
   if (datagrams > part * static_cast<double>(load.host_datagrams)) {
     throw Error(fmt::format("this load needs hosts that carry {} datagrams a second, for {}; --host-datagrams is {}",
                             1000 * times(datagrams / part, 1000), node, load.host_datagrams));
@@ -36,7 +36,7 @@ void require_room(std::string_view node, double datagrams, double part, const Lo
 
 }  // namespace
 
-Needs needs_of(const Ingresses& ingresses, const Load& load) {
+Needs needs_of(const Ingresses& ingresses, const PlannedLoad& load) {
   const auto replicas = static_cast<double>(ingresses.replicas);
   const auto in_tick = static_cast<double>(std::min(load.prefixes_per_tick, ingresses.prefixes));
   const double of_replica = kTicksPerSecond * in_tick / kEntriesInUpdate;
@@ -79,4 +79,4 @@ Needs needs_of(const Ingresses& ingresses, const Load& load) {
   return needs;
 }
 
-}  // namespace tallycast
+}  // namespace tallycast::cli

@@ -5,9 +5,9 @@
 
 #include "tallycast/cluster.hpp"
 
-namespace tallycast {
+namespace tallycast::cli {
 
-struct Load {
+struct PlannedLoad {
   /// How many prefixes the average ingress sees in a tick.
   std::size_t prefixes_per_tick = 0;
   /// What a host carries each way, in datagrams of 1,472 bytes a second. This is an ordinary server with 25 Gbit/s, by
@@ -38,6 +38,6 @@ struct Needs {
 };
 
 /// It leaves room for the loss of a switch and of a leaf. Throws Error if no cluster of such hosts carries the load.
-Needs needs_of(const Ingresses& ingresses, const Load& load);
+Needs needs_of(const Ingresses& ingresses, const PlannedLoad& load);
 
-}  // namespace tallycast
+}  // namespace tallycast::cli

@@ -5,16 +5,16 @@
 #include <fstream>
 #include <iostream>
 
-#include "detector/node/inputs.hpp"
-#include "detector/node/reports/health.hpp"
+#include "detector/intake/inputs.hpp"
+#include "detector/reports/health.hpp"
 #include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::Answer;
-using service::NodeName;
+using detector::HttpAnswer;
+using detector::NodeName;
 
 constexpr auto kUnexplainedWait = std::chrono::seconds(3);
 constexpr auto kReadyLimit = 120s;
@@ -45,7 +45,7 @@ LocalCluster::LocalCluster(const LocalPlan& plan)
       loss_(plan.loss),
       settings_(lay_out(plan, ports_)),
       client_(settings_.cluster) {
-  for (const NodeName name : service::names_of(settings_.cluster)) {
+  for (const NodeName name : detector::names_of(settings_.cluster)) {
     start(name);
   }
   write_node_list();
@@ -53,9 +53,9 @@ LocalCluster::LocalCluster(const LocalPlan& plan)
 
 // NOLINTNEXTLINE(bugprone-exception-escape): the body of an answer is always an object.
 LocalCluster::~LocalCluster() {
-  const Answer first =
-      client_.ask(service::names_of(settings_.cluster, Role::kReplica).front(), {.path = "/v1/status"});
-  const bool draining = !first.body.value("holding_publishers", service::Json()).empty();
+  const HttpAnswer first =
+      client_.ask(detector::names_of(settings_.cluster, Role::kReplica).front(), {.path = "/v1/status"});
+  const bool draining = !first.body.value("holding_publishers", detector::Json()).empty();
   for (const bool replicas : {true, false}) {
     std::vector<process::Child*> group;
     for (auto& [name, child] : children_) {
@@ -78,21 +78,21 @@ void LocalCluster::wait_until_ready() {
   const Time deadline = Clock::now() + kReadyLimit;
   Time explain_at = Clock::now() + kUnexplainedWait;
   std::vector<std::string> explained;
-  for (const auto& name : service::names_of(settings_.cluster)) {
+  for (const auto& name : detector::names_of(settings_.cluster)) {
     while (children_.contains(name) && !client_.ask(name, {.path = "/readyz"}).ok()) {
       if (const std::vector<std::string> ended = collect_ended(); !ended.empty()) {
         throw Error(ended.front());
       }
       // A witness may be waiting for the operator, and a switch for the witnesses.
       if (name.role != Role::kReplica && name.role != Role::kAggregator && Clock::now() > explain_at) {
-        const std::vector<std::string> problems = service::survey(client_)["problems"];
+        const std::vector<std::string> problems = detector::survey(client_)["problems"];
         if (std::exchange(explained, problems) != problems) {
           std::cerr << fmt::format("Still starting.\n{}\n", fmt::join(problems, "\n"));
         }
         explain_at = Clock::now() + kUnexplainedWait;
       }
       if (Clock::now() > deadline) {
-        const std::vector<std::string> problems = service::survey(client_)["problems"];
+        const std::vector<std::string> problems = detector::survey(client_)["problems"];
         throw Error(fmt::format("not ready after {} s\n{}", kReadyLimit.count(), fmt::join(problems, "\n")));
       }
       pause(kPollInterval);
@@ -104,11 +104,11 @@ void LocalCluster::wait_until_ready() {
 /// A replica can be ready a moment before it has heard from the last publisher. Under heavy loss it may never be
 /// fresh, which is no reason to refuse the cluster.
 void LocalCluster::wait_until_fresh() const {
-  const auto settled = [](const Answer& answer) {
+  const auto settled = [](const HttpAnswer& answer) {
     return answer.ok() && answer.body.at("fresh") == true && answer.body.at("silent_publishers").empty();
   };
   const Time deadline = Clock::now() + kFreshLimit;
-  for (const NodeName name : service::names_of(settings_.cluster, Role::kReplica)) {
+  for (const NodeName name : detector::names_of(settings_.cluster, Role::kReplica)) {
     while (Clock::now() < deadline && !settled(client_.ask(name, {.path = "/v1/status"}))) {
       pause(kPollInterval);
     }
@@ -117,9 +117,9 @@ void LocalCluster::wait_until_fresh() const {
 
 Time LocalCluster::start_replay() {
   const Time start = Clock::now() + kReplayLead;
-  for (const service::InputSpec& input : settings_.inputs) {
+  for (const detector::InputSpec& input : settings_.inputs) {
     if (!input.pcap.empty()) {
-      service::write_start_file(input.start_file, start);
+      detector::write_start_file(input.start_file, start);
       pause(start - Clock::now());
     }
   }
@@ -161,7 +161,7 @@ std::filesystem::path LocalCluster::log_of(NodeName name) const {
 }
 
 void LocalCluster::write_node_list() const {
-  service::Json nodes = service::Json::array();
+  detector::Json nodes = detector::Json::array();
   for (const auto& [name, child] : children_) {
     const NodeSpec& spec = name.in(settings_.cluster);
     nodes.push_back({{"role", name_of(name.role)},
@@ -172,13 +172,13 @@ void LocalCluster::write_node_list() const {
                      {"data_dir", spec.data_dir.string()},
                      {"log", log_of(name).string()}});
   }
-  replace_file(settings_.file.parent_path() / kNodeListName, service::to_text(nodes, 2) + "\n");
+  replace_file(settings_.file.parent_path() / kNodeListName, detector::to_text(nodes, 2) + "\n");
 }
 
 int up(const LocalPlan& plan) {
   try {
     LocalCluster cluster(plan);
-    const service::Settings& settings = cluster.settings();
+    const detector::Settings& settings = cluster.settings();
     cluster.wait_until_ready();
     std::cerr << fmt::format("Look with:  tallycast status --cluster {}\nOr open:    http://{}/  (token in {})\n",
                              settings.file.string(), settings.cluster.replicas.front().http,

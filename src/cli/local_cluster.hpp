@@ -32,8 +32,8 @@ class LocalCluster {
   /// Stops the replicas first, so that they can save their last counts.
   ~LocalCluster();
 
-  [[nodiscard]] const service::Settings& settings() const { return settings_; }
-  [[nodiscard]] const service::Client& client() const { return client_; }
+  [[nodiscard]] const detector::Settings& settings() const { return settings_; }
+  [[nodiscard]] const detector::Client& client() const { return client_; }
 
   /// Throws Interrupted if a signal comes first.
   void pause(Duration span) const;
@@ -44,23 +44,23 @@ class LocalCluster {
   /// A sentence for each node that has ended since the last call.
   std::vector<std::string> collect_ended();
 
-  void start(service::NodeName name);
-  void kill(service::NodeName name);
+  void start(detector::NodeName name);
+  void kill(detector::NodeName name);
 
  private:
-  [[nodiscard]] std::vector<std::string> argv_of(service::NodeName name) const;
-  [[nodiscard]] std::filesystem::path log_of(service::NodeName name) const;
+  [[nodiscard]] std::vector<std::string> argv_of(detector::NodeName name) const;
+  [[nodiscard]] std::filesystem::path log_of(detector::NodeName name) const;
   void write_node_list() const;
   void wait_until_fresh() const;
 
-  service::Signals signals_{SIGINT, SIGTERM};
+  detector::Signals signals_{SIGINT, SIGTERM};
   /// Its lock keeps a second cluster out. The folder above is locked by those who change prefixes.
   Folder logs_;
   process::Ports ports_;
   double loss_;
-  service::Settings settings_;
-  service::Client client_;
-  std::map<service::NodeName, process::Child> children_;
+  detector::Settings settings_;
+  detector::Client client_;
+  std::map<detector::NodeName, process::Child> children_;
 };
 
 /// `tallycast up`.

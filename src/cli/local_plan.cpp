@@ -44,10 +44,10 @@ void advise_on_kernel_limits(const Cluster& cluster) {
   }
 }
 
-Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& prefixes,
+Cluster resumed_cluster(const detector::Settings& old, const detector::PrefixList& prefixes,
                         const DeploymentOptions& options) {
   DeploymentOptions asked = options;
-  const ingest::PrefixTable table =
+  const detector::PrefixTable table =
       old.table_of(prefixes, options.prefixes.empty() ? old.prefix_file : options.prefixes);
   const std::uint32_t spare_keys = table.spare_keys();
   asked.spare_keys = spare_keys;
@@ -86,7 +86,7 @@ bool choose_intakes(Cluster& cluster, const std::optional<std::string>& wish, st
 }
 
 void place_nodes(Cluster& cluster, const std::filesystem::path& dir, process::Ports& ports) {
-  for (const service::NodeName name : service::names_of(cluster)) {
+  for (const detector::NodeName name : detector::names_of(cluster)) {
     NodeSpec& node = nodes_of(cluster, name.role)[name.id];
     const bool has_own_http = !node.http.empty() && node.http != node.address;
     if (node.address.empty() || !ports.claim(HostPort::parse(node.address).port)) {
@@ -99,8 +99,8 @@ void place_nodes(Cluster& cluster, const std::filesystem::path& dir, process::Po
 }
 
 /// Two processes must not share a data folder, and a node that was restarted by hand outlives `up`.
-void refuse_running_nodes(const service::Settings& old) {
-  for (const service::NodeName name : service::names_of(old.cluster)) {
+void refuse_running_nodes(const detector::Settings& old) {
+  for (const detector::NodeName name : detector::names_of(old.cluster)) {
     if (!name.in(old.cluster).address.starts_with("127.0.0.1:")) {
       throw Error(fmt::format("{} describes other machines; `up` needs a folder of its own", old.file.string()));
     }
@@ -113,23 +113,23 @@ void refuse_running_nodes(const service::Settings& old) {
   }
 }
 
-service::Revision last_applied(const service::Settings& old) {
+detector::Revision last_applied(const detector::Settings& old) {
   std::vector<std::filesystem::path> folders;
-  for (const service::NodeName name : service::names_of(old.cluster)) {
+  for (const detector::NodeName name : detector::names_of(old.cluster)) {
     folders.push_back(name.in(old.cluster).data_dir);
   }
   return stored_revision(old.cluster, folders)
-      .merged(service::FolderNote::read(old).revision)
-      .merged(service::revision_beside(old));
+      .merged(detector::FolderNote::read(old).revision)
+      .merged(detector::revision_beside(old));
 }
 
 /// Once there is a revision, only a later one changes anything. The nodes find it in the note beside their files.
-void note_revision(const service::Settings& files, const service::Revision& last) {
-  service::FolderNote note = service::FolderNote::read(files);
+void note_revision(const detector::Settings& files, const detector::Revision& last) {
+  detector::FolderNote note = detector::FolderNote::read(files);
   note.revision = last;
   if (last.is_applied() && !(difference(last.cluster(), files.host.cluster).empty() &&
                              difference(last.rules(), files.host.rules.value_or("")).empty())) {
-    note.revision = service::Revision(revision_from(files, last));
+    note.revision = detector::Revision(revision_from(files, last));
     fmt::print(stderr, "These files become revision {}.\n", note.revision.id().number);
   }
   if (!note.revision.bytes().empty()) {
@@ -167,32 +167,32 @@ std::string input_section(const std::filesystem::path& pcap) {
     return {};
   }
   // A bad file is refused now, not by every replica after `ready`.
-  ingest::open_replay({.file = pcap});
+  detector::open_replay({.file = pcap});
   return fmt::format("\n[[input]]\npcap = {}\nstart_file = {}\n", toml_string(absolute(pcap).string()),
                      toml_string(kStartFileName));
 }
 
 }  // namespace
 
-service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
+detector::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   const DeploymentOptions& options = plan.deployment;
   const std::filesystem::path file = options.dir / kClusterFileName;
   // Other commands replace the cluster file too.
   const Folder lock(options.dir);
-  std::optional<service::Settings> old;
-  service::Revision applied;
+  std::optional<detector::Settings> old;
+  detector::Revision applied;
   if (exists(file)) {
-    old = service::Settings::load(file);
+    old = detector::Settings::load(file);
     refuse_running_nodes(*old);
     applied = last_applied(*old);
     bring_up_to_date(file, applied);
-    old = service::Settings::load(file);
+    old = detector::Settings::load(file);
   } else if (options.prefixes.empty() || !plan.replicas) {
     throw Error("a new cluster needs --replicas and --prefixes");
   }
   const std::string inputs = (old ? kept_sections(file) : "") + input_section(plan.pcap);
-  const ingest::PrefixList prefixes =
-      ingest::read_prefix_file(options.prefixes.empty() ? old->prefix_file : options.prefixes);
+  const detector::PrefixList prefixes =
+      detector::read_prefix_file(options.prefixes.empty() ? old->prefix_file : options.prefixes);
   Cluster cluster = old ? resumed_cluster(*old, prefixes, options) : new_cluster(prefixes, options);
   cluster.switches.resize(plan.switches.value_or(old ? cluster.switches.size() : kDefaultSwitches));
   cluster.leaves.resize(plan.leaves.value_or(cluster.leaves.size()));
@@ -216,12 +216,12 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   lock.sync();
   std::filesystem::remove(options.dir / kStartFileName);
   advise_on_kernel_limits(cluster);
-  service::Settings settings = service::Settings::load(file);
+  detector::Settings settings = detector::Settings::load(file);
   if (settings.cluster.identity.empty()) {
     found(settings.cluster);
     write_identity(file, settings.cluster.identity);
   }
-  note_revision(service::Settings::load(file), applied);
+  note_revision(detector::Settings::load(file), applied);
   return settings;
 }
 

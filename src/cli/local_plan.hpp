@@ -28,6 +28,6 @@ struct LocalPlan {
 
 /// Writes the files and reads them back as a node would. A cluster that is already there keeps its files, folders and
 /// tuning, and the ports that are still free. Throws Error if the plan would change what its saved totals mean.
-service::Settings lay_out(const LocalPlan& plan, process::Ports& ports);
+detector::Settings lay_out(const LocalPlan& plan, process::Ports& ports);
 
 }  // namespace tallycast::cli

@@ -19,16 +19,16 @@
 #include "detector/config/distance.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/http/unparsed_answer.hpp"
-#include "detector/node/reports/health.hpp"
+#include "detector/reports/health.hpp"
 #include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::cli {
 namespace {
 
-using service::Answer;
-using service::Call;
-using service::Json;
-using service::NodeName;
+using detector::Call;
+using detector::HttpAnswer;
+using detector::Json;
+using detector::NodeName;
 using Rows = std::vector<std::vector<std::string>>;
 using Render = std::string (*)(const Json&, const Cluster&);
 
@@ -55,20 +55,20 @@ enum class Doubt : std::uint8_t {
 };
 
 /// No other replica would do better than `usual_age`.
-Doubt doubt_of(const Call& call, const Answer& answer, std::optional<Duration> usual_age) {
-  namespace http = service::http_status;
+Doubt doubt_of(const Call& call, const HttpAnswer& answer, std::optional<Duration> usual_age) {
+  namespace http = detector::http_status;
   switch (answer.status) {
     case 0:
       return Doubt::kSilent;
     case http::kTimedOut:
-      return answer.error().starts_with(service::kOutcomeUnknown) ? Doubt::kUnknown : Doubt::kNone;
+      return answer.error().starts_with(detector::kOutcomeUnknown) ? Doubt::kUnknown : Doubt::kNone;
     case http::kUnauthorized:
       return Doubt::kWrongToken;
     case http::kUnavailable:
       return Doubt::kUnavailable;
     case http::kNotFound:
       // Another replica may subscribe to the prefix. An order has been judged by an actor.
-      return call.method == service::Method::kGet ? Doubt::kNotHere : Doubt::kNone;
+      return call.method == detector::Method::kGet ? Doubt::kNotHere : Doubt::kNone;
     default:
       break;
   }
@@ -76,7 +76,7 @@ Doubt doubt_of(const Call& call, const Answer& answer, std::optional<Duration> u
     return state == "blind" ? Doubt::kBlind : Doubt::kWeakened;
   }
   const Json age = answer.body.value("age_ms", Json());
-  const bool is_usual = usual_age && age.is_number() && age <= service::milliseconds_json(usual_age);
+  const bool is_usual = usual_age && age.is_number() && age <= detector::milliseconds_json(usual_age);
   return answer.body.value("fresh", true) || is_usual ? Doubt::kNone : Doubt::kStale;
 }
 
@@ -84,12 +84,12 @@ class Viewer {
  public:
   explicit Viewer(const LookOptions& options)
       : options_(options),
-        settings_(running_settings(service::Settings::load(options.cluster))),
-        client_(service::operator_client(settings_)) {}
+        settings_(running_settings(detector::Settings::load(options.cluster))),
+        client_(detector::operator_client(settings_)) {}
 
-  [[nodiscard]] const service::Client& client() const { return client_; }
+  [[nodiscard]] const detector::Client& client() const { return client_; }
 
-  [[nodiscard]] const service::Settings& settings() const { return settings_; }
+  [[nodiscard]] const detector::Settings& settings() const { return settings_; }
   [[nodiscard]] const Cluster& cluster() const { return settings_.cluster; }
 
   /// The node that the options name, if any.
@@ -110,17 +110,19 @@ class Viewer {
 
   /// Unless a replica was named, the answer with the least doubt. Partial subscribers are asked last.
   /// With `patience`, a better answer may take only that much longer than twice the time of the one in hand.
-  [[nodiscard]] Answer ask(Call call, std::optional<Duration> patience = std::nullopt) const {
+  [[nodiscard]] HttpAnswer ask(Call call, std::optional<Duration> patience = std::nullopt) const {
     if (const std::optional<NodeName> node = chosen()) {
       return ask_one(*node, call);
     }
     std::vector<NodeName> replicas =
-        service::nearest_first(service::names_of(cluster(), Role::kReplica), cluster(), nearest_replica(cluster()));
+        detector::nearest_first(detector::names_of(cluster(), Role::kReplica), cluster(), nearest_replica(cluster()));
     std::ranges::stable_partition(replicas, [&](NodeName name) { return name.in(settings_.cluster).serves_peers; });
-    Answer best{
+    HttpAnswer best{
         0,
         {{"error", fmt::format("no replica answers; see `tallycast status --cluster {}`", options_.cluster.string())}}};
-    const auto doubt = [&, age = service::usual_age(cluster())](const Answer& it) { return doubt_of(call, it, age); };
+    const auto doubt = [&, age = detector::usual_age(cluster())](const HttpAnswer& it) {
+      return doubt_of(call, it, age);
+    };
     unsigned answers = 0;
     // With an answer in hand, it does not wait for each replica of a region that is cut off.
     std::optional<std::set<std::string>> reachable;
@@ -133,7 +135,7 @@ class Viewer {
         }
       }
       const Time asked = Clock::now();
-      Answer answer = ask_one(replica, call);
+      HttpAnswer answer = ask_one(replica, call);
       if (patience && answer.ok()) {
         call.timeout = std::min<Duration>(call.timeout, *patience + (2 * (Clock::now() - asked)));
       }
@@ -148,9 +150,9 @@ class Viewer {
     return best;
   }
 
-  [[nodiscard]] int show(const Answer& answer, Render render) const {
+  [[nodiscard]] int show(const HttpAnswer& answer, Render render) const {
     if (options_.json) {
-      std::cout << service::to_text(answer.body) << '\n';
+      std::cout << detector::to_text(answer.body) << '\n';
     } else if (answer.ok()) {
       std::cout << render(answer.body, cluster());
     }
@@ -162,18 +164,18 @@ class Viewer {
 
  private:
   /// An order that got no answer has not been refused.
-  [[nodiscard]] Answer ask_one(NodeName node, const Call& call) const {
-    Answer answer = client_.ask(node, call);
-    if (answer.is_lost && call.method == service::Method::kPost) {
-      return {service::http_status::kTimedOut,
-              {{"error", fmt::format("{}; {}", service::kOutcomeUnknown, answer.error())}}};
+  [[nodiscard]] HttpAnswer ask_one(NodeName node, const Call& call) const {
+    HttpAnswer answer = client_.ask(node, call);
+    if (answer.is_lost && call.method == detector::Method::kPost) {
+      return {detector::http_status::kTimedOut,
+              {{"error", fmt::format("{}; {}", detector::kOutcomeUnknown, answer.error())}}};
     }
     return answer;
   }
 
   LookOptions options_;
-  service::Settings settings_;
-  service::Client client_;
+  detector::Settings settings_;
+  detector::Client client_;
 };
 
 /// The exit status for nodes that are all ready.
@@ -254,7 +256,7 @@ std::string render_policing(const Json& answer) {
 
 std::string render_cluster(const Json& answer, const Cluster& cluster) {
   Rows rows{{"NODE", "ADDRESS", "STATE", "DETECTION", "TOTALS"}};
-  const std::vector<NodeName> names = service::names_of(cluster);
+  const std::vector<NodeName> names = detector::names_of(cluster);
   // The lines of the regions and the problems then tell all that is wrong.
   const bool is_brief = answer.contains("regions") && names.size() > kMostListedNodes;
   for (std::size_t i = 0; i < names.size(); ++i) {
@@ -340,12 +342,13 @@ std::string render_top(const Json& answer, const Cluster& cluster) {
 int status(const LookOptions& options) {
   const Viewer viewer(options);
   if (viewer.chosen()) {
-    const Answer answer = viewer.ask({.path = "/v1/status"});
+    const HttpAnswer answer = viewer.ask({.path = "/v1/status"});
     return viewer.show(answer, render_node) == 0 && answer.body.at("ready") == true
                ? sight_of(Json::array({answer.body}))
                : 1;
   }
-  const Answer answer{service::http_status::kOk, service::survey(viewer.client(), viewer.settings().input_digests())};
+  const HttpAnswer answer{detector::http_status::kOk,
+                          detector::survey(viewer.client(), viewer.settings().input_digests())};
   return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true &&
                  answer.body.at("all_agree") == true
              ? sight_of(answer.body.at("nodes"))
@@ -364,15 +367,15 @@ int get(const LookOptions& options, const std::vector<std::string>& prefixes, co
 
 int alerts(const LookOptions& options) {
   const Viewer viewer(options);
-  return viewer.show(viewer.ask({.path = "/v1/alerts", .timeout = kAlertsLimit, .trips = service::kTripsInFirstCall}),
+  return viewer.show(viewer.ask({.path = "/v1/alerts", .timeout = kAlertsLimit, .trips = detector::kTripsInFirstCall}),
                      render_alerts);
 }
 
 int follow_alerts(const LookOptions& options) {
   const Viewer viewer(options);
   for (Call call{.path = "/v1/alerts/next", .timeout = kAlertsLimit}; std::cout;) {
-    const Answer answer = viewer.ask(call);
-    if (!answer.ok() && (call.query.empty() || answer.status == service::http_status::kUnauthorized)) {
+    const HttpAnswer answer = viewer.ask(call);
+    if (!answer.ok() && (call.query.empty() || answer.status == detector::http_status::kUnauthorized)) {
       throw Error(answer.error());
     }
     if (!answer.ok() || answer.body.at("missed") == true) {
@@ -384,7 +387,7 @@ int follow_alerts(const LookOptions& options) {
       continue;
     }
     for (const Json& alert : answer.body.at("alerts")) {
-      std::cout << service::to_text(alert) << '\n';
+      std::cout << detector::to_text(alert) << '\n';
     }
     std::cout.flush();
     call.query = {{"after", answer.body.at("next")}};
@@ -394,28 +397,28 @@ int follow_alerts(const LookOptions& options) {
 
 int attacks(const LookOptions& options, const AttackOptions& asked) {
   const Viewer viewer(options);
-  std::size_t count = service::kDefaultAttackCount;
+  std::size_t count = detector::kDefaultAttackCount;
   if (const auto given = asked.search.find("count"); given != asked.search.end()) {
     std::ignore = absl::SimpleAtoi(given->second, &count);
   }
   // A replica may have to ask the actors in two rounds, and then merges their lists.
-  const Answer answer = viewer.ask({.path = "/v1/attacks",
-                                    .query = {asked.search.begin(), asked.search.end()},
-                                    .timeout = 3 * service::time_to_list(count),
-                                    .trips = 2 * service::kTripsInFirstCall},
-                                   service::time_to_list(0));
+  const HttpAnswer answer = viewer.ask({.path = "/v1/attacks",
+                                        .query = {asked.search.begin(), asked.search.end()},
+                                        .timeout = 3 * detector::time_to_list(count),
+                                        .trips = 2 * detector::kTripsInFirstCall},
+                                       detector::time_to_list(0));
   const int status = viewer.show(answer, asked.full ? render_attack_reports : render_attacks);
   std::vector<std::string> failures;
   for (const Json& attack : answer.body.at("attacks")) {
     if (const Json& name = attack.at("sample"); !asked.packets.empty() && name.is_string()) {
-      const Answer sample = viewer.ask({.path = "/v1/sample", .query = {{"name", name}}, .timeout = kActorsLimit});
+      const HttpAnswer sample = viewer.ask({.path = "/v1/sample", .query = {{"name", name}}, .timeout = kActorsLimit});
       if (!sample.ok()) {
         failures.push_back(sample.error());
         continue;
       }
       create_directories(asked.packets);
       replace_file(asked.packets / std::filesystem::path(name.get<std::string>() + ".pcap").filename(),
-                   sample.body.value(service::kUnparsedField, ""));
+                   sample.body.value(detector::kUnparsedField, ""));
     }
   }
   if (!failures.empty()) {
@@ -427,7 +430,7 @@ int attacks(const LookOptions& options, const AttackOptions& asked) {
 
 int limits(const LookOptions& options, const LimitsOptions& asked) {
   const Viewer viewer(options);
-  Answer answer = viewer.ask({.path = "/v1/peaks"});
+  HttpAnswer answer = viewer.ask({.path = "/v1/peaks"});
   if (answer.ok()) {
     answer.body = advise_limits(viewer.settings(), asked, answer.body);
   }
@@ -438,7 +441,7 @@ int bans(const LookOptions& options) {
   const Viewer viewer(options);
   return viewer.show(
       viewer.ask(
-          {.path = "/v1/bans", .timeout = kAlertsLimit, .trips = service::kTripsInFirstCall + act::kTripsInList}),
+          {.path = "/v1/bans", .timeout = kAlertsLimit, .trips = detector::kTripsInFirstCall + detector::kTripsInList}),
       render_bans);
 }
 
@@ -452,12 +455,12 @@ int order(const LookOptions& options, const std::string& verb, const OrderOption
     body["response"] = *given.response;
   }
   body["reason"] = given.reason;
-  body["request"] = service::new_request_id();
+  body["request"] = detector::new_request_id();
   const Call call{.path = "/v1/" + verb,
-                  .method = service::Method::kPost,
-                  .body = service::to_text(body),
+                  .method = detector::Method::kPost,
+                  .body = detector::to_text(body),
                   .timeout = kActorsLimit,
-                  .trips = 3 * act::kTripsInOrder};
+                  .trips = 3 * detector::kTripsInOrder};
   return viewer.show(viewer.ask(call), render_order);
 }
 
@@ -469,7 +472,7 @@ int top(const LookOptions& options, unsigned count, bool once) {
   }
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
-    const Answer answer = viewer.ask(call);
+    const HttpAnswer answer = viewer.ask(call);
     std::cout << kClearScreen << (answer.ok() ? render_top(answer.body, viewer.cluster()) : answer.error() + "\n")
               << std::flush;
   }

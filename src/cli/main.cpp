@@ -239,16 +239,16 @@ class CommandLine {
 
   [[nodiscard]] int run_node(Role role) const {
     // A file is read before the node backs off only if it must be.
-    const std::optional<unsigned> number = ingest::parse_number(id_);
-    const service::NodeName name = number && *number < kMaxReplicas
-                                       ? service::NodeName{role, static_cast<std::uint16_t>(*number)}
-                                       : service::NodeName::find(load_cluster(look_.cluster), role, id_);
+    const std::optional<unsigned> number = detector::parse_number(id_);
+    const detector::NodeName name = number && *number < kMaxReplicas
+                                        ? detector::NodeName{role, static_cast<std::uint16_t>(*number)}
+                                        : detector::NodeName::find(load_cluster(look_.cluster), role, id_);
     const Impairment impairment{.loss = plan_.loss, .seed = (std::uint64_t{raw(role)} << 16U) + name.id + 1};
     ReplicaOptions options;
     if (!topics_.empty() || no_totals_) {
       std::ranges::transform(topics_, std::back_inserter(options.topics.emplace()), [](auto n) { return Topic{n}; });
     }
-    return service::run_node(look_.cluster, name, {options, back_off_file_, impairment});
+    return detector::run_node(look_.cluster, name, {options, back_off_file_, impairment});
   }
 
   CLI::App& add_look(const std::string& name, const std::string& help, std::function<int()> action) {
@@ -264,7 +264,7 @@ class CommandLine {
         ->type_name("ROLE@ID")
         ->excludes("--replica");
     CLI::App& busiest = add_look("top", "Show the busiest prefixes", [this] { return top(look_, count_, once_); });
-    busiest.add_option("--count", count_, "How many prefixes [20]")->check(between(1, service::kMaxTopCount));
+    busiest.add_option("--count", count_, "How many prefixes [20]")->check(between(1, detector::kMaxTopCount));
     busiest.add_flag("--once", once_, "Print once, as when the output is not a terminal");
     CLI::App& totals =
         add_look("get", "Print the totals of prefixes", [this] { return get(look_, prefixes_, fresh_); });
@@ -284,7 +284,7 @@ class CommandLine {
     const std::map<std::string, double> seconds_in{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
     return command.add_option("--for", order_.for_s, help)
         ->transform(CLI::AsNumberWithUnit(seconds_in).description(""))
-        ->check(between(0, std::chrono::duration<double>(act::kLongestOrder).count()))
+        ->check(between(0, std::chrono::duration<double>(detector::kLongestOrder).count()))
         ->type_name("TIME");
   }
 
@@ -295,7 +295,7 @@ class CommandLine {
       return command.add_option_function<std::string>(
           "--" + name, [this, name](const std::string& value) { attacks_.search[name] = value; }, help);
     };
-    add_search("count", "How many of the latest [100]")->check(between(1, service::kAttacksKept));
+    add_search("count", "How many of the latest [100]")->check(between(1, detector::kAttacksKept));
     add_search("since", "Only those that had not ended by then, as 2027-01-05 or 2027-01-05T14:30, in UTC");
     add_search("until", "Only those that began before then");
     add_search("prefix", "Only those on this address or prefix, or on one inside or around it");
@@ -326,14 +326,14 @@ class CommandLine {
     lifted.require_option(1);
     add_command(app_, "exabgp", "Run inside ExaBGP, and pass it the actors' routes",
                 [this] {
-                  act::run_exabgp_bridge(exabgp_.pipe);
+                  detector::run_exabgp_bridge(exabgp_.pipe);
                   return 0;
                 })
         .add_option("pipe", exabgp_.pipe, "The named pipe of [actions.exabgp]")
         ->required()
         ->type_name("FILE");
     CLI::App& config = add_command(app_, "exabgp-config", "Print the configuration of this host's ExaBGP", [this] {
-      std::cout << act::exabgp_config(exabgp_, std::filesystem::canonical("/proc/self/exe"));
+      std::cout << detector::exabgp_config(exabgp_, std::filesystem::canonical("/proc/self/exe"));
       return 0;
     });
     config.add_option("pipe", exabgp_.pipe, "The named pipe of [actions.exabgp]")->required()->type_name("FILE");
@@ -398,7 +398,7 @@ class CommandLine {
   }
 
   void add_prefix_changes() {
-    using Kind = ingest::PrefixChange::Kind;
+    using Kind = detector::PrefixChange::Kind;
     CLI::App& group = *app_.add_subcommand("prefixes", "Change which prefixes are counted")->require_subcommand(1);
     const auto add = [&](const std::string& name, const std::string& help, auto action) {
       CLI::App& command = add_cluster_command(
@@ -493,15 +493,15 @@ class CommandLine {
     CLI::App& group = *app_.add_subcommand("tokens", "Choose who may call the nodes")->require_subcommand(1);
     CLI::App& add =
         add_cluster_command(group, "add", "Print a new token, and add its hash to the cluster file", [this] {
-          const auto& roles = service::kTokenRoleNames;
+          const auto& roles = detector::kTokenRoleNames;
           return add_token(look_.cluster,
-                           {id_, static_cast<service::TokenRole>(std::ranges::find(roles, role_) - roles.begin())});
+                           {id_, static_cast<detector::TokenRole>(std::ranges::find(roles, role_) - roles.begin())});
         });
     add.add_option("name", id_, "What its orders are recorded under")->required();
     add.add_option("--role", role_, "Each may do what those before it may")
         ->required()
-        ->check(
-            CLI::IsMember(std::vector<std::string>(service::kTokenRoleNames.begin(), service::kTokenRoleNames.end())));
+        ->check(CLI::IsMember(
+            std::vector<std::string>(detector::kTokenRoleNames.begin(), detector::kTokenRoleNames.end())));
     add_cluster_command(group, "remove", "Take a token out of the cluster file",
                         [this] { return remove_token(look_.cluster, id_); })
         .add_option("name", id_, "Its name")
@@ -516,11 +516,11 @@ class CommandLine {
         add_cluster_command(group, "draft", "Print an [[exporter]] for each undeclared router that is heard",
                             [this] { return draft_exporters(look_.cluster, draft_); });
     draft.add_option("--seconds", draft_.seconds, "How long to listen; at least the routers' timeout [10]")
-        ->check(between(1, ingest::kLongestSurvey / std::chrono::seconds(1)));
+        ->check(between(1, detector::kLongestSurvey / std::chrono::seconds(1)));
     draft.add_flag("--all", draft_.all, "Draft the declared routers too");
   }
 
-  [[nodiscard]] int reload_after(service::NodeName changed) const {
+  [[nodiscard]] int reload_after(detector::NodeName changed) const {
     return no_reload_ ? 0 : reload(look_.cluster, changed);
   }
 
@@ -548,9 +548,9 @@ class CommandLine {
   NamedShards shards_;
   OrderOptions order_;
   LimitsOptions limits_;
-  act::ExabgpSetup exabgp_;
+  detector::ExabgpSetup exabgp_;
   AttackOptions attacks_;
-  unsigned count_ = service::kDefaultTopCount;
+  unsigned count_ = detector::kDefaultTopCount;
   bool no_totals_ = false;
   DraftOptions draft_;
   bool no_reload_ = false;

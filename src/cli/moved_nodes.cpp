@@ -15,10 +15,10 @@ namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::NodeName;
-using service::NodePlace;
-using service::Revision;
-using service::Settings;
+using detector::NodeName;
+using detector::NodePlace;
+using detector::Revision;
+using detector::Settings;
 
 constexpr Duration kAskLimit = 3s;
 constexpr std::string_view kIfOld =
@@ -26,7 +26,7 @@ constexpr std::string_view kIfOld =
 
 Cut::NamedCell* applied_cell(Cut& cut) {
   const auto found = std::ranges::find_if(cut.cells, [](const Cut::NamedCell& cell) {
-    return std::ranges::equal(cell.name, std::string_view(service::kAppliedName));
+    return std::ranges::equal(cell.name, std::string_view(detector::kAppliedName));
   });
   return found == cut.cells.end() ? nullptr : &*found;
 }
@@ -35,7 +35,7 @@ Cut::NamedCell* applied_cell(Cut& cut) {
 std::vector<NodeName> moved_nodes(const Cluster& applied, const Cluster& listed) {
   std::vector<NodeName> moved;
   std::vector<NodeName> unlisted;
-  for (const NodeName node : service::names_of(applied)) {
+  for (const NodeName node : detector::names_of(applied)) {
     if (node.id >= listed.nodes(node.role).size()) {
       unlisted.push_back(node);
     } else if (NodePlace::of(node.in(listed)) != NodePlace::of(node.in(applied))) {
@@ -43,7 +43,7 @@ std::vector<NodeName> moved_nodes(const Cluster& applied, const Cluster& listed)
     }
   }
   const auto running_in = [&moved](const Cluster& cluster) {
-    const auto answers = service::Client(cluster).ask_all(moved, {.path = "/v1/status", .timeout = kAskLimit});
+    const auto answers = detector::Client(cluster).ask_all(moved, {.path = "/v1/status", .timeout = kAskLimit});
     std::vector<NodeName> running;
     std::ranges::copy_if(moved, std::back_inserter(running),
                          [&](const NodeName& node) { return answers[&node - moved.data()].ok(); });
@@ -65,9 +65,9 @@ std::vector<NodeName> moved_nodes(const Cluster& applied, const Cluster& listed)
     throw Error(fmt::format(
         "nothing was changed, because the cluster file moves the witnesses, and does not say where to find {} of the "
         "backup. {}. Otherwise add each to the file",
-        service::list(unlisted, applied), kIfOld));
+        detector::list(unlisted, applied), kIfOld));
   }
-  if (const auto running = moved == service::names_of(applied) ? std::vector<NodeName>() : running_in(applied);
+  if (const auto running = moved == detector::names_of(applied) ? std::vector<NodeName>() : running_in(applied);
       !running.empty()) {
     throw Error(
         fmt::format("nothing was changed, because the cluster file moves nodes that still run, such as {} at {}. {}. "
@@ -80,8 +80,8 @@ std::vector<NodeName> moved_nodes(const Cluster& applied, const Cluster& listed)
 /// It names every witness, since a revision that turns up later may have them elsewhere.
 Revision moved_revision(const Revision& known, const Cluster& applied, const Cluster& listed,
                         std::span<const NodeName> moved, std::uint64_t unix_s) {
-  service::NodePlaces places;
-  for (const NodeName witness : service::names_of(applied, Role::kWitness)) {
+  detector::NodePlaces places;
+  for (const NodeName witness : detector::names_of(applied, Role::kWitness)) {
     places[witness] = NodePlace::of(witness.in(applied));
   }
   for (const NodeName node : moved) {
@@ -89,7 +89,7 @@ Revision moved_revision(const Revision& known, const Cluster& applied, const Clu
     fmt::print("{} moves from {} to {}.\n", node.to_string(), node.in(applied).address, node.in(listed).address);
   }
   Revision::Parts next = known.moving(std::move(places), unix_s);
-  if (std::ranges::equal(moved, service::names_of(applied))) {
+  if (std::ranges::equal(moved, detector::names_of(applied))) {
     std::ranges::transform(applied.witnesses, std::inserter(next.left, next.left.end()), &NodeSpec::address);
   }
   std::ranges::for_each(listed.witnesses, [&](const NodeSpec& witness) { next.left.erase(witness.address); });
@@ -105,17 +105,17 @@ Cluster cluster_at(const Settings& files, const Revision& revision) {
 Settlement settle_revision(const Settings& files, Backup& backup) {
   Cut& cut = backup.front();
   Cut::NamedCell* const cell = applied_cell(cut);
-  const Revision kept = Revision::decode(cell == nullptr ? "" : service::text_of(cell->value));
+  const Revision kept = Revision::decode(cell == nullptr ? "" : detector::text_of(cell->value));
   const Revision lent =
-      service::borrow_revision(service::Client(files.cluster), service::names_of(files.cluster), {}, kAskLimit);
+      detector::borrow_revision(detector::Client(files.cluster), detector::names_of(files.cluster), {}, kAskLimit);
   Revision settled =
-      lent.merged(kept).merged(service::FolderNote::read(files).revision).merged(service::revision_beside(files));
+      lent.merged(kept).merged(detector::FolderNote::read(files).revision).merged(detector::revision_beside(files));
   if (settled.is_applied()) {
     const Cluster applied = cluster_at(files, settled);
     const std::vector<NodeName> moved = moved_nodes(applied, files.cluster);
     const auto now = std::chrono::system_clock::now().time_since_epoch();
     // The prefixes that were about to come may not be in the backup.
-    const bool awaits_prefixes = now - 1s * settled.coming_prefixes().unix_s < service::kLongestWaitForPrefixes;
+    const bool awaits_prefixes = now - 1s * settled.coming_prefixes().unix_s < detector::kLongestWaitForPrefixes;
     if (!moved.empty() || awaits_prefixes ||
         !std::ranges::equal(cluster_at(files, kept).witnesses, applied.witnesses, {}, &NodeSpec::address,
                             &NodeSpec::address)) {
@@ -126,13 +126,13 @@ Settlement settle_revision(const Settings& files, Backup& backup) {
   if (cell != nullptr) {
     cell->value.assign(settled.bytes().begin(), settled.bytes().end());
   } else if (!settled.bytes().empty()) {
-    cut.add_cell(service::kAppliedName, 1, settled.bytes());
+    cut.add_cell(detector::kAppliedName, 1, settled.bytes());
   }
   return {cluster_at(files, settled), settled};
 }
 
 void note_settlement(const Settings& files, const Settlement& settled) try {
-  service::FolderNote note = service::FolderNote::read(files);
+  detector::FolderNote note = detector::FolderNote::read(files);
   if (settled.revision.is_applied() && !note.revision.covers(settled.revision) &&
       is_based_on(files, settled.revision)) {
     note.revision = settled.revision;

@@ -47,7 +47,7 @@ Hosts hosts_of(const InitOptions& options, Role role) {
 /// The option may give a number in place of hosts.
 Hosts aggregator_hosts(const InitOptions& options) {
   Hosts named = named_hosts(options, Role::kAggregator);
-  const std::optional<unsigned> count = named.size() == 1 ? ingest::parse_number(named.front()) : std::nullopt;
+  const std::optional<unsigned> count = named.size() == 1 ? detector::parse_number(named.front()) : std::nullopt;
   if (!named.empty() && !count) {
     return named;
   }
@@ -71,7 +71,7 @@ std::map<std::string, std::size_t> crowds_of(const Placement& placement) {
   return crowds;
 }
 
-Needs needs_of(const Placement& placement, std::size_t prefixes, const Load& load) {
+Needs needs_of(const Placement& placement, std::size_t prefixes, const PlannedLoad& load) {
   Ingresses ingresses{placement.hosts.at(Role::kReplica).size(), prefixes,
                       placement.hosts.at(Role::kAggregator).size()};
   for (const auto& [host, count] : crowds_of(placement)) {
@@ -94,7 +94,7 @@ Hosts set_apart(Placement& placement, const InitOptions& options, const std::map
   Hosts lacks;
   for (const Role role : kServices) {
     Hosts& hosts = placement.hosts[role];
-    if (const Hosts given = named_hosts(options, role); given.empty() || ingest::parse_number(given.front())) {
+    if (const Hosts given = named_hosts(options, role); given.empty() || detector::parse_number(given.front())) {
       hosts.clear();
       for (const std::string& text : options.hosts) {
         if (hosts.size() < wanted.at(role) && named.insert(host_in(text)).second) {

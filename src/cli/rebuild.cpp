@@ -12,10 +12,10 @@
 #include "cli/folder_revision.hpp"
 #include "cli/gathered.hpp"
 #include "cli/stopped.hpp"
-#include "detector/config/migrations/revisions.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 #include "detector/revisions/follower.hpp"
+#include "migrations/config/old_revisions.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
@@ -94,7 +94,7 @@ Lineage lineage_after(const Cluster& old, const Ancestor& parent) {
   lineage.add_parent(parent);
   const std::uint64_t highest = std::ranges::max_element(parent.shards, {}, &Ancestor::Shard::generation)->generation;
   lineage.generation = draw_history(History::Origin::kFounded, highest).generation;
-  for (const service::NodeName replica : service::names_of(old, Role::kReplica)) {
+  for (const detector::NodeName replica : detector::names_of(old, Role::kReplica)) {
     if (!replica.in(old).data_dir.empty() && lineage.objection(old, replica.id)) {
       throw Error(
           fmt::format("the witnesses' folders are old: {} remembers saved updates that none of them has. Use the true "
@@ -127,11 +127,11 @@ fs::path Rebuild::folder_of(const NodeSpec& witness) const {
 }
 
 Cluster Rebuild::load_up_to_date() const {
-  const auto files = service::Settings::load(file_);
+  const auto files = detector::Settings::load(file_);
   std::vector<fs::path> folders;
   std::ranges::transform(files.cluster.witnesses, std::back_inserter(folders),
                          std::bind_front(&Rebuild::folder_of, this));
-  if (const service::Revision stored = stored_revision(files.cluster, folders); !is_based_on(files, stored)) {
+  if (const detector::Revision stored = stored_revision(files.cluster, folders); !is_based_on(files, stored)) {
     refuse_answering_nodes(files);
     bring_up_to_date(file_, stored);
   }
@@ -140,11 +140,11 @@ Cluster Rebuild::load_up_to_date() const {
 
 // The copies in the witnesses' folders may lag behind their register.
 void Rebuild::require_up_to_date(const Replica& source) const {
-  const std::optional<Cell> cell = register_of(source, 0).read(service::kAppliedName, {}, kCopyPatience);
+  const std::optional<Cell> cell = register_of(source, 0).read(detector::kAppliedName, {}, kCopyPatience);
   if (!cell) {
     throw Error("the applied files could not be read");
   }
-  if (bring_up_to_date(file_, service::Revision::decode(cell->value))) {
+  if (bring_up_to_date(file_, detector::Revision::decode(cell->value))) {
     throw Error("nothing else was changed; run this again");
   }
 }
@@ -194,7 +194,7 @@ void Rebuild::remove_leftovers() const {
 }
 
 void Rebuild::require_stopped() const {
-  const auto settings = service::Settings::load(file_);
+  const auto settings = detector::Settings::load(file_);
   refuse_answering_nodes(settings);
   // The locks on copies say nothing of the witnesses, and whatever those save from now on would be left behind.
   if (!options_.folders.empty()) {
@@ -207,7 +207,7 @@ void Rebuild::write_draft() {
   const auto is_taken = [this](const NodeSpec& witness) { return exists(folder_of(witness)); };
   replace_file(draft(), document_.text());
   // Starting from the numbering also passes over the older folders that other hosts may have.
-  for (unsigned number = ingest::numbering_of(load_cluster(draft()).variables.front().schema);; ++number) {
+  for (unsigned number = detector::numbering_of(load_cluster(draft()).variables.front().schema);; ++number) {
     document_.rename_witness_folders(number == 0 ? "" : fmt::format("-{}", number));
     replace_file(draft(), document_.text());
     next_ = load_cluster(draft());
@@ -281,7 +281,7 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
   for (const NodeSpec& witness : next_.witnesses) {
     const fs::path built = scratch_of(folder_of(witness));
     for (const Folder& old : witnesses_) {
-      for (const char* const name : {service::kAppliedName, service::kOldTokensName}) {
+      for (const char* const name : {detector::kAppliedName, detector::kOldTokensName}) {
         if (exists(old.path() / name)) {
           copy_file(old.path() / name, built / name, fs::copy_options::skip_existing);
         }

@@ -144,7 +144,7 @@ std::array<RegionId, kWitnesses> regions_of_witnesses(const Places& places, cons
 
 /// By region: what its own replicas need, with those of the regions that have no core and are nearest to it.
 std::map<std::string, Needs> needs_by_region(const Places& places, const Dealer& dealer, Ingresses each,
-                                             const Load& load) {
+                                             const PlannedLoad& load) {
   std::map<std::string, std::size_t> served;
   for (const RegionId region : all_regions(places)) {
     const std::vector<RegionId> nearest = places.regions_from(region, Role::kSwitch);
@@ -166,7 +166,8 @@ std::map<std::string, Needs> needs_by_region(const Places& places, const Dealer&
 }
 
 /// If any region has leaves, all do.
-void deal_senders(Dealer& dealer, const std::string& region, const Needs& need, bool has_leaves, const Load& load) {
+void deal_senders(Dealer& dealer, const std::string& region, const Needs& need, bool has_leaves,
+                  const PlannedLoad& load) {
   const std::size_t leaves = need.first_tier + need.leaves;
   dealer.fill(Role::kSwitch, region, need.switches);
   dealer.fill(Role::kLeaf, region, has_leaves ? std::max(leaves, kDefaultSwitches) : 0);

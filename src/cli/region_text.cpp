@@ -11,7 +11,7 @@
 namespace tallycast::cli {
 namespace {
 
-using service::Json;
+using detector::Json;
 
 std::string ready_of(const Json& region, std::initializer_list<const char*> roles) {
   unsigned ready = 0;

@@ -19,7 +19,7 @@ struct RenumberOptions : RebuildOptions {
 
 /// The tracked prefixes and `added` become the base list of a new numbering, with their totals. Other retired
 /// prefixes are forgotten.
-int renumber(const std::filesystem::path& cluster_file, const ingest::PrefixList& added,
+int renumber(const std::filesystem::path& cluster_file, const detector::PrefixList& added,
              const RenumberOptions& options);
 
 }  // namespace tallycast::cli

@@ -4,17 +4,17 @@
 
 #include <algorithm>
 
-#include "detector/node/prefix_map.hpp"
-#include "detector/node/variables_api.hpp"
+#include "detector/api/variables_api.hpp"
+#include "detector/prefix_map/prefix_map.hpp"
 #include "runtime/api/holding.hpp"
 
 namespace tallycast::cli {
 namespace {
 
 /// As Rebuild::build, for a layout in which every key keeps its number. `change` gets the variables as they are now.
-std::uint64_t build_with_same_keys(Rebuild& rebuild, const service::Settings& settings,
+std::uint64_t build_with_same_keys(Rebuild& rebuild, const detector::Settings& settings,
                                    const std::function<void(std::vector<VariableSpec>)>& change) {
-  const auto prefixes = settings.detects() ? std::make_unique<service::PrefixMap>(settings, "") : nullptr;
+  const auto prefixes = settings.detects() ? std::make_unique<detector::PrefixMap>(settings, "") : nullptr;
   const auto plan = [&](const Replica& source) -> Move {
     if (prefixes) {
       // That takes the claims of an old cluster into its registers.
@@ -24,19 +24,20 @@ std::uint64_t build_with_same_keys(Rebuild& rebuild, const service::Settings& se
     rebuild.keep_variables_of(source);
     change(source.variables());
     if (prefixes) {
-      rebuild.document().set_variable({std::string(ingest::kClaimsVariable), 0});
+      rebuild.document().set_variable({std::string(detector::kClaimsVariable), 0});
     }
     // The total of a prefix whose record was lost would pass to the next one that gets its key.
-    const service::PrefixMap::Table after_loss = prefixes && may_follow_loss(source) ? prefixes->table() : nullptr;
+    const detector::PrefixMap::Table after_loss = prefixes && may_follow_loss(source) ? prefixes->table() : nullptr;
     return [&, after_loss](const VariableSpec& variable, Entry entry) {
-      const bool is_orphan = after_loss && variable.name == ingest::kTrafficVariable &&
+      const bool is_orphan = after_loss && variable.name == detector::kTrafficVariable &&
                              raw(entry.key) >= after_loss->base_keys() && !after_loss->record_of(entry.key);
-      return is_orphan || (prefixes && variable.name == ingest::kClaimsVariable) ? std::nullopt : std::optional(entry);
+      return is_orphan || (prefixes && variable.name == detector::kClaimsVariable) ? std::nullopt
+                                                                                   : std::optional(entry);
     };
   };
   return rebuild.build(plan, [&](const Replica& target) {
     if (prefixes) {
-      prefixes->copy_to(rebuild.next(), service::PrefixMap::Host::of(target), kCopyPatience);
+      prefixes->copy_to(rebuild.next(), detector::PrefixMap::Host::of(target), kCopyPatience);
     }
   });
 }
@@ -50,12 +51,12 @@ int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& opt
   if (old.shards == shards) {
     throw Error(fmt::format("the cluster already has that number of shards, {}", old.shards));
   }
-  const auto settings = service::Settings::load(cluster_file);
+  const auto settings = detector::Settings::load(cluster_file);
   rebuild.document().set_shards(shards);
   const std::uint64_t keys = build_with_same_keys(rebuild, settings, [&](std::vector<VariableSpec> variables) {
     for (VariableSpec& variable : variables) {
       // Topics that were there only to give each shard one follow the number of shards.
-      if (settings.detects() && variable.name == ingest::kTrafficVariable &&
+      if (settings.detects() && variable.name == detector::kTrafficVariable &&
           variable.topics <= std::max(old.shards, shards)) {
         variable.topics = shards;
         rebuild.document().set_variable(variable);
@@ -78,10 +79,10 @@ void require_possible(VariableChange change, const VariableOptions& options, std
 
 int change_variable(const std::filesystem::path& cluster_file, VariableChange change, const VariableOptions& options) {
   Rebuild rebuild(cluster_file, options);
-  const auto settings = service::Settings::load(cluster_file);
+  const auto settings = detector::Settings::load(cluster_file);
   const std::string& name = options.name;
   if (settings.detects()) {
-    service::refuse_detectors_variable(name);
+    detector::refuse_detectors_variable(name);
   }
   const std::uint64_t keys = build_with_same_keys(rebuild, settings, [&](std::vector<VariableSpec> variables) {
     Cluster next = settings.cluster;

@@ -11,8 +11,8 @@
 #include "cli/folder_revision.hpp"
 #include "cli/moved_nodes.hpp"
 #include "cli/stopped.hpp"
+#include "detector/api/backup_api.hpp"
 #include "detector/http/http_client.hpp"
-#include "detector/node/backup_api.hpp"
 #include "detector/revisions/calls.hpp"
 #include "detector/revisions/copies.hpp"
 #include "protocol/exact/ledger/outlet.hpp"
@@ -24,11 +24,11 @@ namespace tallycast::cli {
 namespace {
 
 namespace fs = std::filesystem;
-namespace calls = service::backup_calls;
+namespace calls = detector::backup_calls;
 using namespace std::chrono_literals;
-using service::Answer;
-using service::Json;
-using service::NodeName;
+using detector::HttpAnswer;
+using detector::Json;
+using detector::NodeName;
 
 constexpr Duration kRestorePause = 50ms;
 constexpr Duration kRestoreCallLimit = 3s;
@@ -157,8 +157,8 @@ class Restore {
   }
 
  private:
-  static service::Call call_of(const char* path, const Json& body, Duration timeout) {
-    return {.path = path, .method = service::Method::kPost, .body = service::to_text(body), .timeout = timeout};
+  static detector::Call call_of(const char* path, const Json& body, Duration timeout) {
+    return {.path = path, .method = detector::Method::kPost, .body = detector::to_text(body), .timeout = timeout};
   }
 
   /// The operator must see to each, so none is left out.
@@ -168,7 +168,8 @@ class Restore {
     return fmt::to_string(fmt::join(names, ", "));
   }
 
-  void require_all(std::span<const NodeName> nodes, std::span<const Answer> answers, std::string_view outcome) const {
+  void require_all(std::span<const NodeName> nodes, std::span<const HttpAnswer> answers,
+                   std::string_view outcome) const {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       if (!answers[index].ok()) {
         throw Error(fmt::format("{}: {}. {}", nodes[index].in_full(*cluster_), answers[index].error(), outcome));
@@ -177,7 +178,7 @@ class Restore {
   }
 
   /// Asks again until the witness runs and is not about to restart, or has been stopped for longer than a `moment`.
-  void await_restart(NodeName witness, Answer& answer, Time began, Duration moment) const {
+  void await_restart(NodeName witness, HttpAnswer& answer, Time began, Duration moment) const {
     Time heard = began;
     while (answer.ok() ? answer.body.value("restarting", false)
                        : Clock::now() <= heard + moment || !is_stopped_here(witness.in(*cluster_))) {
@@ -193,15 +194,15 @@ class Restore {
   }
 
   void find_nodes() {
-    const std::vector<NodeName> nodes = service::names_of(*cluster_);
-    const service::Call holdings = call_of(calls::kHoldings, Json::object(), kRestoreCallLimit);
-    std::vector<Answer> answers = client_.ask_all(nodes, holdings);
+    const std::vector<NodeName> nodes = detector::names_of(*cluster_);
+    const detector::Call holdings = call_of(calls::kHoldings, Json::object(), kRestoreCallLimit);
+    std::vector<HttpAnswer> answers = client_.ask_all(nodes, holdings);
     const Time began = Clock::now();
     // One that is starting again lets go of its address for a moment, which a busy disk makes longer.
-    const Duration moment = std::ranges::any_of(answers, &Answer::ok) ? kRestartPatience / 2 : Duration(1s);
+    const Duration moment = std::ranges::any_of(answers, &HttpAnswer::ok) ? kRestartPatience / 2 : Duration(1s);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const NodeName node = nodes[index];
-      Answer& answer = answers[index];
+      HttpAnswer& answer = answers[index];
       if (node.role == Role::kWitness && !is_left_alone(node)) {
         await_restart(node, answer, began, moment);
       }
@@ -217,7 +218,7 @@ class Restore {
     }
   }
 
-  void add_witness(NodeName witness, const Answer& answer) {
+  void add_witness(NodeName witness, const HttpAnswer& answer) {
     const std::size_t shard = witness.shard_in(*cluster_).value_or(0);
     Folders& folders = folders_[shard];
     HistoryStatus history;
@@ -303,11 +304,11 @@ class Restore {
       stage_checkpoint(witness.in(*cluster_).data_dir, checkpoint);
     }
     const std::vector<NodeName> running = of_shard(running_);
-    for (std::size_t offset = 0; offset < checkpoint.size(); offset += service::kPartBytes) {
+    for (std::size_t offset = 0; offset < checkpoint.size(); offset += detector::kPartBytes) {
       const Json part{{"history", histories_[shard]},
                       {"bytes", checkpoint.size()},
                       {"offset", offset},
-                      {"part", service::part_to_text(checkpoint, offset)}};
+                      {"part", detector::part_to_text(checkpoint, offset)}};
       require_all(running, client_.ask_all(running, call_of(calls::kStage, part, kCopyPatience)),
                   "Nothing was changed");
     }
@@ -319,30 +320,30 @@ class Restore {
       return;
     }
     for (const Folder& folder : stopped) {
-      const service::Revision own = stored_revision(*cluster_, {&folder.path(), 1});
-      const fs::path file = folder.path() / service::kAppliedName;
-      replace_file(file, service::stored_form({own.merged(*revision_)}, cluster_->name));
+      const detector::Revision own = stored_revision(*cluster_, {&folder.path(), 1});
+      const fs::path file = folder.path() / detector::kAppliedName;
+      replace_file(file, detector::stored_form({own.merged(*revision_)}, cluster_->name));
       copy_access(staged_checkpoint(folder.path()), file);
     }
-    service::give_revision(client_, answering_, *revision_, kRestartPatience);
+    detector::give_revision(client_, answering_, *revision_, kRestartPatience);
   }
 
   /// Has the nodes start again in the new histories, and returns those that are not seen to.
   [[nodiscard]] std::vector<NodeName> move_over(std::vector<NodeName> nodes, Duration patience) const {
     std::vector<NodeName> failed;
-    const auto keep_if = [&](const service::Call& call, const auto& keeps) {
-      const std::vector<Answer> answers = client_.ask_all(nodes, call);
+    const auto keep_if = [&](const detector::Call& call, const auto& keeps) {
+      const std::vector<HttpAnswer> answers = client_.ask_all(nodes, call);
       std::erase_if(nodes, [&](const NodeName& node) { return !keeps(node, answers[&node - nodes.data()]); });
     };
     keep_if(call_of(calls::kJoin, {{"histories", histories_}}, kRestoreCallLimit),
-            [&](NodeName node, const Answer& told) {
+            [&](NodeName node, const HttpAnswer& told) {
               failed.insert(failed.end(), told.ok() ? 0 : 1, node);
               return told.ok();
             });
     for (const Time limit = Clock::now() + patience; !nodes.empty() && Clock::now() < limit;) {
       std::this_thread::sleep_for(kRestorePause);
       keep_if(call_of(calls::kHoldings, Json::object(), kRestoreCallLimit),
-              [](NodeName /*node*/, const Answer& state) { return state.body.value("restarting", true); });
+              [](NodeName /*node*/, const HttpAnswer& state) { return state.body.value("restarting", true); });
     }
     failed.insert(failed.end(), nodes.begin(), nodes.end());
     return failed;
@@ -367,8 +368,8 @@ class Restore {
   }
 
   const Cluster* cluster_;
-  const service::Revision* revision_;
-  service::Client client_;
+  const detector::Revision* revision_;
+  detector::Client client_;
   Backup backup_;
   /// Those that go back. Until they are chosen, empty stands for all.
   NamedShards shards_;
@@ -389,7 +390,7 @@ class Restore {
 }  // namespace
 
 int restore(const fs::path& cluster_file, const fs::path& from, const NamedShards& shards) {
-  const auto files = service::Settings::load(cluster_file);
+  const auto files = detector::Settings::load(cluster_file);
   const Cluster& cluster = files.cluster;
   require_shards(shards, cluster);
   if (cluster.identity.empty()) {

@@ -17,7 +17,7 @@ namespace tallycast::cli {
 namespace {
 
 using namespace std::chrono_literals;
-using service::NodeName;
+using detector::NodeName;
 
 /// A silent host delays every command by this.
 constexpr Duration kPromptAnswer = 300ms;
@@ -28,7 +28,7 @@ constexpr NodeName kNobody{Role::kReplica, kMaxReplicas};
 /// The first and the last of each region.
 std::vector<NodeName> envoys_of(const Cluster& cluster) {
   std::map<std::string, std::vector<NodeName>> ends;
-  for (const NodeName replica : service::names_of(cluster, Role::kReplica)) {
+  for (const NodeName replica : detector::names_of(cluster, Role::kReplica)) {
     if (!replica.in(cluster).http.empty()) {
       std::vector<NodeName>& own = ends[replica.in(cluster).region];
       own.resize(std::min<std::size_t>(own.size(), 1));
@@ -49,9 +49,9 @@ std::vector<NodeName> answering_envoys(const Cluster& cluster, std::size_t enoug
   for (const NodeName envoy : cluster.paths.empty() ? std::vector<NodeName>() : envoys_of(cluster)) {
     const std::string& address = envoy.in(cluster).http;
     probes.emplace_back(envoy, PortProbe(HostPort::parse(address).socket_address(), SOCK_STREAM,
-                                         service::source_of_call(cluster, address)));
+                                         detector::source_of_call(cluster, address)));
   }
-  const Time deadline = Clock::now() + kPromptAnswer + service::longest_round_trip(cluster);
+  const Time deadline = Clock::now() + kPromptAnswer + detector::longest_round_trip(cluster);
   for (; !probes.empty() && answering.size() < enough && Clock::now() < deadline; std::this_thread::sleep_for(1ms)) {
     for (auto probe = probes.begin(); probe != probes.end();) {
       const int outcome = probe->second.outcome(0ms);
@@ -64,9 +64,9 @@ std::vector<NodeName> answering_envoys(const Cluster& cluster, std::size_t enoug
   return answering;
 }
 
-std::vector<NodeName> few_that_answer(const service::Client& client) {
-  const std::vector<NodeName> few = service::some_others(client.cluster(), nearest_replica(client.cluster()), 0);
-  const std::vector<service::Answer> answers = client.ask_all(few, {.path = "/readyz", .timeout = kPromptAnswer});
+std::vector<NodeName> few_that_answer(const detector::Client& client) {
+  const std::vector<NodeName> few = detector::some_others(client.cluster(), nearest_replica(client.cluster()), 0);
+  const std::vector<detector::HttpAnswer> answers = client.ask_all(few, {.path = "/readyz", .timeout = kPromptAnswer});
   std::vector<NodeName> answering;
   for (std::size_t i = 0; i < few.size(); ++i) {
     if (answers[i].status != 0) {
@@ -91,14 +91,14 @@ std::set<std::string> reachable_regions(const Cluster& cluster) {
   return regions;
 }
 
-service::Settings running_settings(const service::Settings& files, Lenders lenders) try {
+detector::Settings running_settings(const detector::Settings& files, Lenders lenders) try {
   if (!files.detects()) {
     return files;
   }
-  const service::Client client(files.cluster);
+  const detector::Client client(files.cluster);
   const std::vector<NodeName> few = lenders == Lenders::kFew ? few_that_answer(client) : std::vector<NodeName>();
-  service::Settings running = files.with(std::make_shared<const service::Revision>(
-      service::borrow_revision(client, few.empty() ? service::names_of(files.cluster) : few, {}, kLendLimit)));
+  detector::Settings running = files.with(std::make_shared<const detector::Revision>(
+      detector::borrow_revision(client, few.empty() ? detector::names_of(files.cluster) : few, {}, kLendLimit)));
   running.token = files.token;
   return running;
 } catch (const Error& error) {

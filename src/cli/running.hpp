@@ -11,7 +11,7 @@ namespace tallycast::cli {
 
 /// A replica in the region that answers this host first. If there are no regions, or none answers, it is one that the
 /// cluster lacks.
-service::NodeName nearest_replica(const Cluster& cluster);
+detector::NodeName nearest_replica(const Cluster& cluster);
 /// Those in which a replica answers this host promptly.
 std::set<std::string> reachable_regions(const Cluster& cluster);
 
@@ -20,6 +20,6 @@ enum class Lenders : std::uint8_t { kFew, kAll };
 
 /// What a node with these files would run by, with the files' own token. If no node has a revision that fits them, it
 /// is the files.
-service::Settings running_settings(const service::Settings& files, Lenders lenders = Lenders::kFew);
+detector::Settings running_settings(const detector::Settings& files, Lenders lenders = Lenders::kFew);
 
 }  // namespace tallycast::cli

@@ -13,7 +13,7 @@
 namespace tallycast::cli {
 namespace {
 
-using service::NodeName;
+using detector::NodeName;
 
 /// As PortProbe::outcome. A datagram that reaches a process as it exits gets no answer.
 int probe(const std::string& address, int type) {
@@ -40,11 +40,11 @@ void require_closed(NodeName node, const std::string& address, int type, bool as
 
 }  // namespace
 
-void refuse_answering_nodes(const service::Settings& settings) {
-  const std::vector<NodeName> names = service::names_of(settings.cluster);
+void refuse_answering_nodes(const detector::Settings& settings) {
+  const std::vector<NodeName> names = detector::names_of(settings.cluster);
   // Any answer that is signed with the key shows a node of this cluster, even one that refuses the call.
-  const auto answers = service::Client(settings.cluster).ask_all(names, {.path = "/v1/status"});
-  const auto has_come = [](const service::Answer& answer) { return answer.status != 0; };
+  const auto answers = detector::Client(settings.cluster).ask_all(names, {.path = "/v1/status"});
+  const auto has_come = [](const detector::HttpAnswer& answer) { return answer.status != 0; };
   if (const auto running = std::ranges::find_if(answers, has_come); running != answers.end()) {
     const NodeName name = names[running - answers.begin()];
     throw Error(fmt::format("{} of this cluster still runs, on {}; stop it first", name.to_string(),
@@ -52,10 +52,10 @@ void refuse_answering_nodes(const service::Settings& settings) {
   }
 }
 
-void require_closed_ports(const service::Settings& settings, bool assumes_stopped) {
+void require_closed_ports(const detector::Settings& settings, bool assumes_stopped) {
   const Cluster& cluster = settings.cluster;
   for (const NodeName node :
-       assumes_stopped ? service::names_of(cluster, Role::kWitness) : service::names_of(cluster)) {
+       assumes_stopped ? detector::names_of(cluster, Role::kWitness) : detector::names_of(cluster)) {
     const NodeSpec& spec = node.in(cluster);
     if (!spec.http.empty()) {
       require_closed(node, spec.http, SOCK_STREAM, assumes_stopped);
@@ -75,7 +75,7 @@ bool listens(const NodeSpec& node) {
 bool is_stopped_here(const NodeSpec& node) {
   const sockaddr_in address = HostPort::parse(node.address).socket_address();
   const Descriptor socket(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
-  return service::OwnAddresses().contain(address) &&
+  return detector::OwnAddresses().contain(address) &&
          ::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 

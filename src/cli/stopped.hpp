@@ -7,11 +7,11 @@ namespace tallycast::cli {
 
 /// Throws Error, naming a node, if any answers as one of this cluster. Silence proves nothing, so the caller must
 /// also hold the locks of the witnesses' own folders.
-void refuse_answering_nodes(const service::Settings& settings);
+void refuse_answering_nodes(const detector::Settings& settings);
 
 /// For nodes on other hosts. Throws Error, naming a node, unless its host says that nothing has the node's port.
 /// With `assumes_stopped`, only a witness's port that is seen to be open does that.
-void require_closed_ports(const service::Settings& settings, bool assumes_stopped);
+void require_closed_ports(const detector::Settings& settings, bool assumes_stopped);
 
 /// Whether its HTTP port is seen to be open, as it is even while the node is paused.
 bool listens(const NodeSpec& node);

@@ -13,8 +13,8 @@
 namespace tallycast::cli {
 namespace {
 
-using service::Settings;
-using service::TokenSpec;
+using detector::Settings;
+using detector::TokenSpec;
 
 /// `text` without the header and the keys of one [[token]].
 std::string without_table(const std::string& text, std::ptrdiff_t place) {
@@ -34,7 +34,7 @@ std::string_view next_command(const Settings& settings) { return settings.detect
 
 }  // namespace
 
-int add_token(const std::filesystem::path& file, const service::Caller& caller) {
+int add_token(const std::filesystem::path& file, const detector::Caller& caller) {
   const ClusterEdit edit(file);
   const std::string token = to_hex(make_cluster_key());
   const TokenSpec spec = TokenSpec::of(caller, token);
@@ -55,7 +55,7 @@ int remove_token(const std::filesystem::path& file, const std::string& name) {
   }
   const std::string rest = without_table(edit.text(), found - left.begin());
   const std::string text =
-      fmt::format("{}{}{}\n", rest, rest.ends_with('\n') ? "" : "\n", service::removal_note(*found));
+      fmt::format("{}{}{}\n", rest, rest.ends_with('\n') ? "" : "\n", detector::removal_note(*found));
   left.erase(found);
   edit.commit(text, [&](const Settings& next) { return next.tokens == left; });
   fmt::print("The token {} stops working once you run `tallycast {}`.\n", name, next_command(edit.settings()));
@@ -63,7 +63,7 @@ int remove_token(const std::filesystem::path& file, const std::string& name) {
 }
 
 int print_authority(const std::filesystem::path& file) {
-  fmt::print("{}", service::authorities_of(load_cluster(file)));
+  fmt::print("{}", detector::authorities_of(load_cluster(file)));
   return 0;
 }
 

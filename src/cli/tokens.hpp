@@ -9,7 +9,7 @@
 namespace tallycast::cli {
 
 /// Prints a new token, and adds its hash to the cluster file.
-int add_token(const std::filesystem::path& file, const service::Caller& caller);
+int add_token(const std::filesystem::path& file, const detector::Caller& caller);
 int remove_token(const std::filesystem::path& file, const std::string& name);
 
 /// Prints what an HTTPS client must trust.

@@ -10,30 +10,30 @@
 #include <thread>
 
 #include "cli/running.hpp"
+#include "detector/api/counts_request.hpp"
+#include "detector/api/variables_api.hpp"
 #include "detector/http/url_client.hpp"
-#include "detector/node/counts_request.hpp"
-#include "detector/node/variables_api.hpp"
 
 namespace tallycast::cli {
 namespace {
 
-using service::Answer;
-using service::Call;
-using service::Json;
-namespace http_status = service::http_status;
+using detector::Call;
+using detector::HttpAnswer;
+using detector::Json;
+namespace http_status = detector::http_status;
 
 constexpr int kUnknownOutcome = 3;
-constexpr Duration kVariablesPatience = 3 * service::kVariablesLimit;
+constexpr Duration kVariablesPatience = 3 * detector::kVariablesLimit;
 
-Answer ask(const ThinOptions& options, Call call) {
+HttpAnswer ask(const ThinOptions& options, Call call) {
   call.timeout = kVariablesPatience;
-  return service::ask_url(options.url, options.ca_file, options.token, call);
+  return detector::ask_url(options.url, options.ca_file, options.token, call);
 }
 
-Json body_of(Answer answer) { return answer.ok() ? std::move(answer.body) : throw Error(answer.error()); }
+Json body_of(HttpAnswer answer) { return answer.ok() ? std::move(answer.body) : throw Error(answer.error()); }
 
 /// For a call that changes something.
-int exit_status_of(const Answer& answer) {
+int exit_status_of(const HttpAnswer& answer) {
   if (answer.is_lost || answer.status == http_status::kTimedOut || answer.status == http_status::kInternal) {
     fmt::print(stderr, "tallycast: the outcome is unknown: {}\n", answer.error());
     return kUnknownOutcome;
@@ -44,7 +44,7 @@ int exit_status_of(const Answer& answer) {
 
 /// A list on standard input may have white space between its parts.
 Call totals_call(const ThinOptions& options) {
-  Call call{"/v1/read", {{"variable", options.variable}}, service::Method::kPost, options.keys};
+  Call call{"/v1/read", {{"variable", options.variable}}, detector::Method::kPost, options.keys};
   if (options.keys == "-") {
     std::ostringstream input;
     input << std::ifstream("/dev/stdin").rdbuf();
@@ -56,7 +56,7 @@ Call totals_call(const ThinOptions& options) {
 
 /// Leaves out those that `earlier` has too.
 void print_totals(const Call& call, const Json& answer, const Json& earlier) {
-  const std::vector<Key> keys = service::parse_keys(call.body);
+  const std::vector<Key> keys = detector::parse_keys(call.body);
   const Json& bytes = answer.at("totals").at("bytes");
   const Json& packets = answer.at("totals").at("packets");
   const char* const freshness = answer.at("fresh") ? "fresh" : "stale";
@@ -76,23 +76,23 @@ void print_totals(const Call& call, const Json& answer, const Json& earlier) {
 }  // namespace
 
 int declare_variable(const std::filesystem::path& cluster_file, VariableChange change, const VariableOptions& options) {
-  const auto settings = running_settings(service::Settings::load(cluster_file));
-  const service::Client client = service::operator_client(settings);
-  const std::vector<service::NodeName> witnesses = service::names_of(settings.cluster, Role::kWitness);
-  const std::vector<Answer> answers = client.ask_all(std::span(witnesses).first(kWitnesses), {.path = "/readyz"});
-  if (std::ranges::all_of(answers, [](const Answer& one) { return one.status == 0; }) || !options.folders.empty()) {
+  const auto settings = running_settings(detector::Settings::load(cluster_file));
+  const detector::Client client = detector::operator_client(settings);
+  const std::vector<detector::NodeName> witnesses = detector::names_of(settings.cluster, Role::kWitness);
+  const std::vector<HttpAnswer> answers = client.ask_all(std::span(witnesses).first(kWitnesses), {.path = "/readyz"});
+  if (std::ranges::all_of(answers, [](const HttpAnswer& one) { return one.status == 0; }) || !options.folders.empty()) {
     return change_variable(cluster_file, change, options);
   }
   if (options.topics) {
     throw Error("--topics needs a stopped cluster");
   }
   // One that is ready may still be cut off from the others.
-  service::NodeName witness;
-  Answer listed;
+  detector::NodeName witness;
+  HttpAnswer listed;
   for (std::size_t id = 0; id < kWitnesses && !listed.ok(); ++id) {
     if (answers[id].status != 0) {
       witness = witnesses[id];
-      listed = client.ask(witness, {.path = service::kVariablesPath, .timeout = kVariablesPatience});
+      listed = client.ask(witness, {.path = detector::kVariablesPath, .timeout = kVariablesPatience});
     }
   }
   VariableSpec old;
@@ -104,11 +104,11 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
   if (old.keys != options.keys) {
     require_possible(change, options, old.keys);
   }
-  const service::Query query{{"variable", options.name},
-                             {"keys", fmt::to_string(options.keys)},
-                             {"schema", change == VariableChange::kAdd ? options.schema : old.schema}};
+  const detector::HttpQuery query{{"variable", options.name},
+                                  {"keys", fmt::to_string(options.keys)},
+                                  {"schema", change == VariableChange::kAdd ? options.schema : old.schema}};
   const int status = exit_status_of(
-      client.ask(witness, {service::kDeclarePath, query, service::Method::kPost, "", kVariablesPatience}));
+      client.ask(witness, {detector::kDeclarePath, query, detector::Method::kPost, "", kVariablesPatience}));
   if (status == 0) {
     fmt::print("{:?} has {} keys. Leave the cluster file as it is.\n", options.name, options.keys);
   }
@@ -116,7 +116,7 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
 }
 
 int list_variables(const ThinOptions& options) {
-  const Json list = body_of(ask(options, {service::kVariablesPath}));
+  const Json list = body_of(ask(options, {detector::kVariablesPath}));
   for (const Json& one : list.at("variables")) {
     fmt::print("{} {}\n", one.at("name").get<std::string>(), one.at("keys").dump());
   }
@@ -136,7 +136,7 @@ int follow_variable(const ThinOptions& options) {
   print_totals(call, last, nullptr);
   for (std::string trouble;;) {
     call.query.back().second = last.at("version");
-    const Answer answer = ask(options, call);
+    const HttpAnswer answer = ask(options, call);
     if (answer.status != 0 && answer.status != http_status::kUnavailable) {
       print_totals(call, body_of(answer), last);
       last = answer.body;
@@ -161,11 +161,11 @@ int publish_to_variable(const ThinOptions& options) {
     };
     counts.push_back({{"key", number(0)}, {"bytes", number(1)}, {"packets", number(2)}});
   }
-  Call call{"/v1/publish", {{"variable", options.variable}}, service::Method::kPost, Json{{"counts", counts}}.dump()};
+  Call call{"/v1/publish", {{"variable", options.variable}}, detector::Method::kPost, Json{{"counts", counts}}.dump()};
   if (options.split) {
     call.query.emplace_back("split", "true");
   }
-  const Answer answer = ask(options, call);
+  const HttpAnswer answer = ask(options, call);
   for (const Json& part : answer.body.is_object() ? answer.body.value("parts", Json::array()) : Json::array()) {
     for (const Json& item : part.at("items")) {
       fmt::print("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());

@@ -17,19 +17,20 @@ add_library(tallycast_detect INTERFACE)
 target_link_libraries(tallycast_detect INTERFACE tallycast::tallycast absl::flat_hash_map fmt::fmt)
 
 tallycast_module(tallycast_act tallycast_detect tallycast_ingest fmt::fmt absl::strings nlohmann_json::nlohmann_json
-                 FOLDERS policy proof bans routes actor)
+                 FOLDERS policy proof bans ../migrations/bans routes actor)
 
 tallycast_module(tallycast_service tallycast_testing tallycast_ingest tallycast_detect tallycast_act fmt::fmt
                  nlohmann_json::nlohmann_json absl::strings absl::cleanup OpenSSL::SSL
-                 FOLDERS config http revisions attacks node)
+                 FOLDERS config ../migrations/config http revisions attacks prefix_map intake reports owners drops api
+                         page node)
 target_link_libraries(tallycast_service PRIVATE absl::time PkgConfig::MICROHTTPD tomlplusplus::tomlplusplus)
 target_compile_definitions(tallycast_service PUBLIC TALLYCAST_VERSION="${PROJECT_VERSION}")
 
 # The page is compiled in, so that the program is one file.
 foreach(file page.html page.css page.js parts.js attacks.js)
   string(MAKE_C_IDENTIFIER ${file} variable)
-  file(READ node/page/${file} ${variable})
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS node/page/${file})
+  file(READ page/${file} ${variable})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/${file})
 endforeach()
-configure_file(node/page/page_files.hpp.in page_files.hpp @ONLY)
+configure_file(page/page_files.hpp.in page_files.hpp @ONLY)
 target_include_directories(tallycast_service SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -20,12 +20,12 @@ void play(Bytes input) {
   rig::Peer publisher(cluster, rig::replica(1));
   rig::Peer aggregator(cluster, node_id(Role::kAggregator, 0));
   rig::Peer fabric(cluster, rig::kSwitch);
-  detect::DetectorOptions options{.rules = {.fallback = {.limit = {1e6}}}, .started = now, .survey = true};
-  const detect::Rule all{.name = "all", .limit = {1e6}};
+  detector::DetectorOptions options{.rules = {.fallback = {.limit = {1e6}}}, .started = now, .survey = true};
+  const detector::Rule all{.name = "all", .limit = {1e6}};
   options.rules.sums.push_back({all, {Key{1}, Key{2}}});
   options.rules.targets.push_back({all, 1, 2});
-  options.on_proof = [](const detect::Alert&) {};
-  detect::Detector detector(options);
+  options.on_proof = [](const detector::Alert&) {};
+  detector::Detector detector(options);
   own.context.host_clock = [] { return HostClock{.synchronised = true}; };
   FastLane lane(own.context, now);
   lane.add_meter(*detector.meter());

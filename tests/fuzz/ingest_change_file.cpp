@@ -3,7 +3,7 @@
 #include "detector/prefixes/change_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using namespace tallycast::ingest;  // NOLINT(google-build-using-namespace)
+  using namespace tallycast::detector;  // NOLINT(google-build-using-namespace)
   const PrefixTable base({}, 2);
   try {
     // No text begins with one of a log's tags.

@@ -4,9 +4,9 @@
 #include "detector/packets/packet.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using tallycast::ingest::Link;
-  using tallycast::ingest::Packet;
-  using tallycast::ingest::Tunnel;
+  using tallycast::detector::Link;
+  using tallycast::detector::Packet;
+  using tallycast::detector::Tunnel;
   for (const Link link :
        {Link::kEthernet, Link::kRawIp, Link::kMpls, Link::kLinuxCooked, Link::kLinuxCooked2, Link::kBsdLoopback}) {
     for (const std::uint32_t wire_bytes : {0U, 1500U, ~0U}) {

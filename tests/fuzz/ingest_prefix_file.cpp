@@ -6,18 +6,18 @@
 #include "detector/prefixes/prefix_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  namespace ingest = tallycast::ingest;
-  ingest::PrefixList list;
+  namespace detector = tallycast::detector;
+  detector::PrefixList list;
   try {
-    list = ingest::read_prefix_file(as_file(data, size));
+    list = detector::read_prefix_file(as_file(data, size));
   } catch (const tallycast::Error&) {
     return 0;
   }
-  const ingest::PrefixTable table(list);
-  const ingest::Matcher matcher(table);
+  const detector::PrefixTable table(list);
+  const detector::Matcher matcher(table);
   for (std::size_t i = 0; i < list.size(); ++i) {
-    const ingest::Prefix prefix = list[i];
-    if (ingest::Prefix::parse(prefix.to_string()) != prefix ||
+    const detector::Prefix prefix = list[i];
+    if (detector::Prefix::parse(prefix.to_string()) != prefix ||
         matcher.match(prefix.address()) != table.longest_match(prefix.address())) {
       std::abort();
     }

@@ -4,11 +4,11 @@
 #include "detector/inputs/sflow.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  namespace ingest = tallycast::ingest;
-  const auto datagram = ingest::parse_sflow({data, size}).value_or(ingest::SflowDatagram{});
-  for (const ingest::FlowSample& sample : datagram.samples) {
+  namespace detector = tallycast::detector;
+  const auto datagram = detector::parse_sflow({data, size}).value_or(detector::SflowDatagram{});
+  for (const detector::FlowSample& sample : datagram.samples) {
     // A sample takes at least its format and its length.
-    if (datagram.samples.size() > size / 8 || (sample.packet.kind == ingest::Packet::Kind::kIp && sample.rate == 0)) {
+    if (datagram.samples.size() > size / 8 || (sample.packet.kind == detector::Packet::Kind::kIp && sample.rate == 0)) {
       std::abort();
     }
   }

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "sim/world/basics.hpp"
-#include "unit/detect/map_rig.hpp"
+#include "unit/detector/alerts/map_rig.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 /// The parameter seeds the phases of the ticks.
@@ -410,4 +410,4 @@ TEST_P(RegionalSumsRules, ACarpetCrossesWithinABoundAndItsLargestFloodsFirst) {
 }
 
 }  // namespace
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

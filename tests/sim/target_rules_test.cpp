@@ -122,7 +122,7 @@ class Hosted : public Scene, public Watched {
     }
   }
 
-  void note(Role role, std::uint16_t index, const detect::Alert& alert) {
+  void note(Role role, std::uint16_t index, const detector::Alert& alert) {
     const std::uint64_t number = number_of(alert.target());
     if (std::ranges::none_of(flows, [&](const Flow& flow) { return flow.host == number && flow.strength > 1; }) ||
         alert.target() != host(number, kLimit)) {

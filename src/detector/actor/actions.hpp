@@ -18,7 +18,7 @@
 #include "tallycast/node.hpp"
 #include "tallycast/replica.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// An actor's waits each allow for so many round trips. That is a first call to another actor, or a change of a cell.
 inline constexpr int kTripsInTravel = 6;
@@ -30,7 +30,7 @@ struct ActionSettings {
   /// It has been validated for `cluster`.
   ActionConfig config;
   Policy policy;
-  std::shared_ptr<const ingest::PrefixTable> table;
+  std::shared_ptr<const PrefixTable> table;
   Cluster cluster;
   /// Of the rules file.
   std::string digest;
@@ -70,7 +70,7 @@ class Actions {
   /// As bans(), but it first asks the witnesses, which may take over a second.
   [[nodiscard]] std::optional<BanList> list() const;
   /// The last end among the exemptions that overlap the prefix, which may be long ago.
-  [[nodiscard]] Time exemption_end(const ingest::Prefix& prefix) const;
+  [[nodiscard]] Time exemption_end(const Prefix& prefix) const;
   /// False while it hears neither most of the actors nor the witnesses.
   [[nodiscard]] bool is_in_touch() const;
   /// Names start with "action".
@@ -83,4 +83,4 @@ class Actions {
   std::unique_ptr<Actor> actor_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "detector/actor/rules_of.hpp"
-#include "detector/bans/old_orders.hpp"
 #include "detector/policy/unnamed_path.hpp"
+#include "migrations/bans/old_orders.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// Between steps, and between calls to another actor.
@@ -162,9 +162,9 @@ void Actions::Actor::step(Lock& lock) {
   // A stalled log is only reported, since all actors may share it, and scripts must go on.
   const bool is_busy =
       keeper_.has_notification || (writer_.has_notification && !writer_.is_away_for(kPatience, Clock::now()));
-  const Crew::Hands hands = is_busy ? Crew::Hands::kBusy : Crew::Hands::kFree;
+  const ActorCrew::Hands hands = is_busy ? ActorCrew::Hands::kBusy : ActorCrew::Hands::kFree;
   const bool is_unable = keeper_.is_away_for(kPatience, Clock::now()) || cannot_notify(settings_->config);
-  crew().set_hands(is_unable ? Crew::Hands::kStalled : hands);
+  crew().set_hands(is_unable ? ActorCrew::Hands::kStalled : hands);
   for (std::string& lifted : coordinator_.step(Clock::now())) {
     report_.count(Event::kRefusal, std::move(lifted));
   }
@@ -197,14 +197,14 @@ void Actions::Actor::count_changes(const Plan& plan) {
   if (std::ranges::equal(counted_, std::views::keys(plan.bans))) {
     return;
   }
-  std::set<Target> before = std::exchange(counted_, {});
+  std::set<BanTarget> before = std::exchange(counted_, {});
   for (const auto& [target, item] : plan.bans) {
     counted_.insert(counted_.end(), target);
     if (before.erase(target) == 0 && target.prefix && crew().leads()) {
       report_.count(Event::kBan);
     }
   }
-  for (const Target& target : before) {
+  for (const BanTarget& target : before) {
     if (target.prefix && crew().leads()) {
       report_.count(Event::kUnban);
     }
@@ -280,4 +280,4 @@ std::optional<Message> Actions::Actor::ask(std::uint16_t peer, const Message& me
   return std::nullopt;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "detector/bans/order_store.hpp"
 #include "detector/routes/announcer.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// One thread takes steps and renews the routes, and waits for no disk. One keeps the file and runs the scripts, one
 /// writes the JSON lines, one calls each other actor, and two call the witnesses. None does I/O under the lock.
@@ -33,7 +33,7 @@ class Actions::Actor {
   std::optional<BanList> list();
   std::optional<std::string> exchange(Message message);
   std::shared_ptr<const std::vector<Ban>> bans();
-  Time exemption_end(const ingest::Prefix& prefix);
+  Time exemption_end(const Prefix& prefix);
   bool is_in_touch();
   [[nodiscard]] const Report& report() const { return report_; }
 
@@ -55,8 +55,8 @@ class Actions::Actor {
     [[nodiscard]] bool is_away_for(Duration span, Time now) const { return away_since && now - *away_since > span; }
   };
 
-  Board& board() { return coordinator_.board(); }
-  Crew& crew() { return coordinator_.crew(); }
+  BanBoard& board() { return coordinator_.board(); }
+  ActorCrew& crew() { return coordinator_.crew(); }
   [[nodiscard]] Duration pace() const;
   bool may_act() { return coordinator_.may_act(Clock::now()); }
   void ask_for_step();
@@ -95,7 +95,7 @@ class Actions::Actor {
   std::vector<std::string> spread(Lock& lock, bool needs_every_actor);
   /// What a confirmed order for a prefix announces, and where it falls short.
   void add_effects(Lock& lock, const Command& command, CommandResult& result);
-  std::string shortfall(Lock& lock, const ingest::Prefix& prefix, bool ban);
+  std::string shortfall(Lock& lock, const Prefix& prefix, bool ban);
   void keep_orders();
   /// Merges the board's orders and the register's, both ways. False if it could not.
   bool exchange_orders(Lock& lock, OrderStore& store);
@@ -127,8 +127,8 @@ class Actions::Actor {
   bool stopped_ = false;
 
   /// The start of the last exchange of orders that succeeded. Each side has all that the other had then.
-  Time read_at_ = kLongAgo;
-  Time read_wanted_at_ = kLongAgo;
+  Time read_at_ = kAgesAgo;
+  Time read_wanted_at_ = kAgesAgo;
   /// Another actor has passed on new orders since the last exchange began.
   bool has_heard_orders_ = false;
   std::size_t bans_saved_ = 0;
@@ -141,9 +141,9 @@ class Actions::Actor {
   // The stepping thread's own.
   Announcer announcer_;
   Announcer::State speaker_;
-  std::set<Target> counted_;
+  std::set<BanTarget> counted_;
   Time last_acted_ = born_;
-  Time last_condition_ = kLongAgo;
+  Time last_condition_ = kAgesAgo;
 
   // The keeper's own. The file has the board up to `written_`.
   BoardFile file_;
@@ -154,4 +154,4 @@ class Actions::Actor {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -6,11 +6,11 @@
 #include <utility>
 
 #include "detector/actor/actor.hpp"
-#include "detector/bans/old_orders.hpp"
 #include "detector/bans/roll_call.hpp"
+#include "migrations/bans/old_orders.hpp"
 #include "runtime/api/control_register.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// Together these stay under the time after which a caller asks the next actor.
@@ -94,7 +94,7 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
 
 void Actions::Actor::add_effects(Lock& lock, const Command& command, CommandResult& result) {
   std::string lack;
-  for (const ingest::Prefix& prefix : coordinator_.filed_under(command)) {
+  for (const Prefix& prefix : coordinator_.filed_under(command)) {
     if (const Order* order = board().orders().find(prefix);
         command.ban && order != nullptr && !order->handling.response.empty()) {
       std::ranges::copy(coordinator_.announced_for(prefix, Clock::now()), std::back_inserter(result.announced));
@@ -124,7 +124,7 @@ std::optional<BanList> Actions::Actor::list() {
   return BanList{coordinator_.bans(now), coordinator_.exemptions(now), coordinator_.suspended(now), is_fresh};
 }
 
-Time Actions::Actor::exemption_end(const ingest::Prefix& prefix) {
+Time Actions::Actor::exemption_end(const Prefix& prefix) {
   const Lock lock(mutex_);
   return coordinator_.exemption_ends().of({prefix}, {});
 }
@@ -177,7 +177,7 @@ std::vector<std::string> Actions::Actor::spread(Lock& lock, bool needs_every_act
   return lacking;
 }
 
-std::string Actions::Actor::shortfall(Lock& lock, const ingest::Prefix& prefix, bool ban) {
+std::string Actions::Actor::shortfall(Lock& lock, const Prefix& prefix, bool ban) {
   std::optional<std::string> cause;
   changed_.wait_for(lock, kRoutePatience, [&] {
     cause = coordinator_.shortfall(prefix, ban, Clock::now());
@@ -187,7 +187,7 @@ std::string Actions::Actor::shortfall(Lock& lock, const ingest::Prefix& prefix, 
     const bool is_divided = coordinator_.announced_for(prefix, Clock::now()).size() > 1;
     std::vector<std::string> parts;
     std::ranges::transform(coordinator_.unconfirmed_for(prefix, Clock::now()), std::back_inserter(parts),
-                           &ingest::Prefix::to_string);
+                           &Prefix::to_string);
     const std::string which = is_divided ? fmt::format(" for {}", fmt::join(parts, ", ")) : "";
     return route_trouble_.empty() ? "ExaBGP has yet to confirm its route" + which
                                   : fmt::format("it has no route{}: {}", which, route_trouble_);
@@ -254,12 +254,12 @@ bool Actions::Actor::upgrade(Lock& lock) {
   if (!counters || (!history && !counters->empty())) {
     return false;
   }
-  std::vector<Record> records = backup.decode(*counters, notes, now, wall);
+  std::vector<OutputRecord> records = backup.decode(*counters, notes, now, wall);
   if (history && history->origin == "restored") {
     OrderSet old = convert_old_orders(records);
     old.suspend_bans(old.has_seen_any() ? old.latest_stamp() + 1 : 0);
     board().merge(old);
-    std::erase_if(records, [](const Record& it) { return it.subject.kind == RecordKind::kOldOrder; });
+    std::erase_if(records, [](const OutputRecord& it) { return it.subject.kind == RecordKind::kOldOrder; });
   }
   coordinator_.restore(std::move(records), {});
   if (!is_upgraded && coordinator_.has_work()) {
@@ -301,4 +301,4 @@ void Actions::Actor::keep_script_log() {
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "detector/actor/actor.hpp"
-#include "detector/bans/old_orders.hpp"
+#include "migrations/bans/old_orders.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// How long a stop waits for a ban script.
@@ -247,4 +247,4 @@ bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Notification> n
   return has_acted;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,18 +8,18 @@
 
 #include "detector/inputs/target_counter.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 using AlertJson = nlohmann::ordered_json;
 
 double to_thousandths(double value) { return std::round(value * 1000) / 1000; }
 
-AlertJson rate_json(const detect::Rate& rate) {
+AlertJson rate_json(const Rate& rate) {
   return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
 }
 
-AlertJson limit_json(const detect::Rate& limit) {
+AlertJson limit_json(const Rate& limit) {
   const auto or_null = [](double value) { return value > 0 ? AlertJson(value) : AlertJson(); };
   return {{"bits_per_s", or_null(limit.bits_per_s)}, {"packets_per_s", or_null(limit.packets_per_s)}};
 }
@@ -103,18 +103,18 @@ AlertJson bans_json(const BanList& list) {
   return json;
 }
 
-std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table) {
+std::optional<Prefix> prefix_of(const Alert& alert, const PrefixTable& table) {
   if (alert.of_target) {
-    return ingest::prefix_of(alert.target());
+    return prefix_of(alert.target());
   }
   return alert.key ? table.prefix_of(*alert.key) : std::nullopt;
 }
 
-AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, const detect::Names& names) {
-  const std::optional<ingest::Prefix> prefix = prefix_of(alert, table);
-  const detect::Alert::OfTarget* const target = alert.of_target.get();
+AlertJson alert_json(const Alert& alert, const PrefixTable& table, const Names& names) {
+  const std::optional<Prefix> prefix = prefix_of(alert, table);
+  const Alert::OfTarget* const target = alert.of_target.get();
   AlertJson ingresses = AlertJson::array();
-  for (const detect::IngressShare& ingress : alert.ingresses) {
+  for (const IngressShare& ingress : alert.ingresses) {
     const bool is_named = ingress.replica < names.replicas.size() && !names.replicas[ingress.replica].empty();
     ingresses.push_back({{"replica", ingress.replica},
                          {"name", is_named ? AlertJson(names.replicas[ingress.replica]) : AlertJson()},
@@ -140,7 +140,7 @@ AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& tabl
                  {"kinds", AlertJson::array()},
                  {"sources", AlertJson::array()}};
   if (!names.regions.empty()) {
-    std::vector<std::string> regions = detect::names_of_regions(alert.regions, names.regions);
+    std::vector<std::string> regions = names_of_regions(alert.regions, names.regions);
     std::ranges::sort(regions);
     json["regions"] = regions;
   }
@@ -155,4 +155,4 @@ std::string wall_time(Time time) {
                      (wall - second).count());
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -10,12 +10,11 @@
 #include "detector/prefixes/prefix_table.hpp"
 #include "detector/proof/findings.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// What is attacked. Empty for a sum, and for a key that the table lacks.
-std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table);
-nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table,
-                                  const detect::Names& names = {});
+std::optional<Prefix> prefix_of(const Alert& alert, const PrefixTable& table);
+nlohmann::ordered_json alert_json(const Alert& alert, const PrefixTable& table, const Names& names = {});
 /// The fields "victims", "kinds" and "sources", which alert_json() leaves empty.
 nlohmann::ordered_json findings_json(const Findings& findings);
 nlohmann::ordered_json kind_json(const TrafficKind& kind);
@@ -26,4 +25,4 @@ nlohmann::ordered_json author_json(const Author& author);
 /// In UTC, as "2027-01-05T00:07:05.123Z".
 std::string wall_time(Time time);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

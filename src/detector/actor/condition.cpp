@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 std::string describe(const Coordinator::Arrears& arrears, const Plan& plan) {
-  const Target& target = arrears.oldest.target;
+  const BanTarget& target = arrears.oldest.target;
   const std::string name = target.prefix ? target.prefix->to_string() : target.group;
   const bool is_script = arrears.oldest.kind == RecordKind::kScript;
   std::string text = fmt::format("Actions: the {} of {} has yet to be {}{}.", arrears.on ? "ban" : "unban", name,
@@ -99,7 +99,7 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
   constexpr Duration kPatience = std::chrono::seconds(2);
   // ExaBGP's hold time for a file that sets none, and the longest time of a graceful restart.
   constexpr Duration kLongestKept = std::chrono::seconds(180 + 4095);
-  const Crew& crew = coordinator.crew();
+  const ActorCrew& crew = coordinator.crew();
   Condition condition{.exabgp_wanted = !exabgp.pipe.empty(), .time = now};
   if (!crew.is_actor() || !coordinator.has_work()) {
     return condition;
@@ -125,7 +125,7 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
   }
   if (coordinator.lessor().left_out() != 0) {
     problems.push_back(fmt::format("Actions: {} victims wait to be banned, as an actor bans at most {} at once.",
-                                   coordinator.lessor().left_out(), Board::kMostBanned));
+                                   coordinator.lessor().left_out(), BanBoard::kMostBanned));
   }
   add_floods(coordinator, now, problems);
   add_troubles(coordinator, troubles, now, condition);
@@ -154,4 +154,4 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
   return condition;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

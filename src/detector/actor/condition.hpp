@@ -7,7 +7,7 @@
 #include "detector/bans/coordinator.hpp"
 #include "detector/routes/announcer.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// What the actor's threads have found.
 struct Troubles {
@@ -25,4 +25,4 @@ struct Troubles {
 Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, const Announcer::State& speaker,
                        const Troubles& troubles, Time now);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,10 +8,10 @@
 #include "detector/actor/alert_json.hpp"
 #include "detector/bans/json_input.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-std::string id_of(const Record& record) { return fmt::format("{:016x}", record.action); }
+std::string id_of(const OutputRecord& record) { return fmt::format("{:016x}", record.action); }
 
 }  // namespace
 
@@ -21,11 +21,11 @@ Notifier::Notifier(std::uint16_t replica, Report& report)
       scripts_([&report](const std::string& cause) { report.count(Event::kScriptFailure, cause); }) {}
 
 bool Notifier::perform(const Notification& notification, const Write& note, Time now) {
-  const Record& record = notification.record;
+  const OutputRecord& record = notification.record;
   if (record.subject.kind != RecordKind::kScript) {
     return !notification.output.empty() && append(notification, note);
   }
-  const ingest::Prefix& prefix = *record.subject.target.prefix;
+  const Prefix& prefix = *record.subject.target.prefix;
   if (notification.output.empty()) {
     report_->count(Event::kScriptFailure, prefix.to_string() + " was banned by a script that this actor has never had");
     return false;
@@ -88,4 +88,4 @@ bool Notifier::append(const Notification& notification, const Write& note) {
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 #include "detector/bans/file.hpp"
 #include "detector/bans/report.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// No call waits for another process. Failures go to the report. The calling thread must block SIGPIPE.
 class Notifier {
@@ -31,4 +31,4 @@ class Notifier {
   Scripts scripts_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

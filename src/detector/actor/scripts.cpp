@@ -19,12 +19,12 @@
 #include "detector/bans/file.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 std::vector<std::string> words_of(const ScriptRun& run) {
   // A wider prefix keeps its length: its first address alone would have the script ban the wrong thing.
-  const ingest::Prefix& prefix = *run.subject.target.prefix;
+  const Prefix& prefix = *run.subject.target.prefix;
   const bool is_host = prefix.length() == prefix.address().width();
   return {run.script.path, is_host ? prefix.address().to_string() : prefix.to_string(), "incoming",
           std::to_string(run.packets_per_s), run.ban ? "ban" : "unban"};
@@ -135,8 +135,8 @@ Scripts::~Scripts() {
   }
 }
 
-std::set<Subject> Scripts::running() const {
-  std::set<Subject> subjects;
+std::set<BanSubject> Scripts::running() const {
+  std::set<BanSubject> subjects;
   for (const Running& running : running_) {
     subjects.insert(running.run.subject);
   }
@@ -170,8 +170,8 @@ void Scripts::report(const std::string& cause) const {
   on_failure_(sandboxed ? cause + ". The service's sandbox stops sudo, mail and ip; see Scripts in deploy.md" : cause);
 }
 
-std::vector<std::pair<Subject, bool>> Scripts::reap(Time now) {
-  std::vector<std::pair<Subject, bool>> ended;
+std::vector<std::pair<BanSubject, bool>> Scripts::reap(Time now) {
+  std::vector<std::pair<BanSubject, bool>> ended;
   std::erase_if(running_, [&](const Running& running) {
     const bool is_late = now >= running.deadline;
     trim(running.output);
@@ -200,4 +200,4 @@ std::vector<std::pair<Subject, bool>> Scripts::reap(Time now) {
   return ended;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

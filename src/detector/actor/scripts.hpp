@@ -14,11 +14,11 @@
 #include "detector/bans/file.hpp"
 #include "detector/policy/config.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 struct ScriptRun {
   ScriptConfig script;
-  Subject subject;
+  BanSubject subject;
   std::uint32_t packets_per_s = 0;
   bool ban = false;
   /// Its standard input. It need not read it.
@@ -43,14 +43,14 @@ class Scripts {
   /// False if it cannot start.
   bool start(ScriptRun run, Time now);
   /// Kills the scripts that are overdue. Returns those that have ended, each with whether it exited with 0.
-  std::vector<std::pair<Subject, bool>> reap(Time now);
+  std::vector<std::pair<BanSubject, bool>> reap(Time now);
   /// For a stop. Unbans keep their whole timeout.
   void hurry_bans(Time deadline);
 
   /// The lines that the scripts which have ended since the last call have printed.
   std::vector<std::string> take_output() { return std::exchange(output_, {}); }
 
-  [[nodiscard]] std::set<Subject> running() const;
+  [[nodiscard]] std::set<BanSubject> running() const;
 
  private:
   struct Running {
@@ -68,4 +68,4 @@ class Scripts {
   std::vector<std::string> output_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

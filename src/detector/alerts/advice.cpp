@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 constexpr double kMargin = 1.5;
@@ -77,4 +77,4 @@ Advice advise(const RuleTable& rules, std::span<const RecordedPeak> peaks, std::
   return advice;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

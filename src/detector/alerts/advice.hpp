@@ -8,7 +8,7 @@
 #include "detector/alerts/peak_book.hpp"
 #include "detector/alerts/rule_table.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 struct Suggestion {
   const Rule* rule = nullptr;
@@ -39,4 +39,4 @@ struct Advice {
 /// The result points into `rules`. The peaks of `attacked` subjects can be flagged, but raise no suggestion.
 Advice advise(const RuleTable& rules, std::span<const RecordedPeak> peaks, std::span<const Subject> attacked);
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 void IngressLoads::add(std::uint16_t replica, double load) {
   const auto place = std::ranges::lower_bound(loads_, replica, {}, &IngressShare::replica);
@@ -36,4 +36,4 @@ std::vector<IngressShare> IngressLoads::shares() const {
   return largest;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

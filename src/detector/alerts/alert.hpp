@@ -12,7 +12,7 @@
 #include "detector/alerts/rules.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 using tallycast::IngressShare;
 
@@ -118,4 +118,4 @@ struct Alert {
   [[nodiscard]] bool active() const { return !ended.has_value(); }
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

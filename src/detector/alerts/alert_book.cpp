@@ -9,7 +9,7 @@
 #include "protocol/fast/rates/amount.hpp"
 #include "protocol/fast/signal/target.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 /// When the book is full, one alert in this many gives way, so that the search for the smallest is rare.
@@ -290,7 +290,7 @@ void AlertBook::end(Active& active, News::Kind why, Time calm_to) {
   }
 }
 
-void AlertBook::enter(const Ending& ending) {
+void AlertBook::enter(const EndVerdict& ending) {
   Active& active = *by_id_.at(ending.id);
   ending_ -= std::exchange(active.is_ending, false) ? 1 : 0;
   if (!ending.has_ended) {
@@ -341,4 +341,4 @@ void AlertBook::follow(const RuleTable& rules, Time now) {
   }
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

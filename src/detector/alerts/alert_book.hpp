@@ -18,7 +18,7 @@
 
 #include "detector/alerts/flags.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 inline constexpr std::size_t kEndedAlertsKept = 1000;
 
@@ -32,7 +32,7 @@ class AlertBook {
   /// Takes a report, with its Judgment::ids and the rules that gave those. False if a brief peak shows a flood that
   /// should have an alert, and has none.
   bool enter(const RateReport& report, std::span<const std::uint64_t> ids, const RuleTable& rules, Time now);
-  void enter(const Ending& ending);
+  void enter(const EndVerdict& ending);
   /// Active alerts go on under these rules, unless their keys now have other names, or their targets no limit.
   void follow(const RuleTable& rules, Time now);
   /// For Flags::tell. The caller empties it.
@@ -142,4 +142,4 @@ class AlertBook {
   std::vector<Active*> found_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

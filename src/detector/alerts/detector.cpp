@@ -11,7 +11,7 @@
 #include "protocol/fast/rates/frames.hpp"
 #include "runtime/threads/driver.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 /// A list that stays on this node costs little, and frequent ones end alerts on time.
@@ -69,7 +69,7 @@ Detector::Detector(DetectorOptions options)
 }
 
 void Detector::attach(Replica& replica) {
-  set_keeper(std::bind_front(&Keeper::wake, &keeper_.emplace([this] { catch_up(); })));
+  set_keeper(std::bind_front(&AlertKeeper::wake, &keeper_.emplace([this] { catch_up(); })));
   if (meter_) {
     replica.observe(*meter_);
   } else {
@@ -178,7 +178,7 @@ void Detector::tell_news(Time now) {
   news_.run();
   if (!endings_.empty()) {
     backlog_.leave([this, endings = std::exchange(endings_, {})] {
-      std::ranges::for_each(endings, [this](const Ending& ending) { book_.enter(ending); });
+      std::ranges::for_each(endings, [this](const EndVerdict& ending) { book_.enter(ending); });
     });
   }
 }
@@ -195,7 +195,7 @@ void Detector::pass_news() {
   }
   news_.leave([this, all = std::exchange(book_.news(), {})]() mutable {
     for (News& news : all) {
-      if (const std::optional<Ending> ending = flags_.tell(news, latest_)) {
+      if (const std::optional<EndVerdict> ending = flags_.tell(news, latest_)) {
         endings_.push_back(*ending);
       }
     }
@@ -396,4 +396,4 @@ std::vector<Lapse> Detector::lapses(const NodeStatus& status, Time now) {
   return view_.lapses.list(now);
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -30,7 +30,7 @@ namespace tallycast {
 class TargetMeter;
 }
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 using tallycast::KeyRate;
 using tallycast::kMaxWindow;
@@ -192,7 +192,7 @@ class Detector final {
   std::shared_ptr<const RuleTable> table_;
   Flags flags_;
   Time latest_;
-  std::vector<Ending> endings_;
+  std::vector<EndVerdict> endings_;
   Replacement<std::shared_ptr<const RuleTable>> next_table_;
   /// What that thread has left for whoever next keeps the book, and about how many peaks that holds.
   mutable Handoff backlog_;
@@ -211,10 +211,10 @@ class Detector final {
   std::vector<std::shared_ptr<const RuleTable>> retired_;
   View view_;
   /// It must end before all that it keeps, and after the meter, which wakes it.
-  std::optional<Keeper> keeper_;
+  std::optional<AlertKeeper> keeper_;
   std::optional<RateMeter> meter_;
   /// A part of that.
   TargetMeter* targets_ = nullptr;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include "tallycast/file_limits.hpp"
 
 namespace tallycast {
-namespace detect {
+namespace detector {
 namespace {
 
 std::optional<std::uint32_t> position_of(std::span<const VariableSpec> variables, std::string_view variable) {
@@ -105,13 +105,13 @@ KnownRules known_rules(NamedRules all, std::span<const VariableSpec> known) {
   return loaded;
 }
 
-}  // namespace detect
+}  // namespace detector
 
 std::optional<RateQuery> load_limits(const std::filesystem::path& cluster_file, std::string_view variable) {
   const Cluster cluster = load_cluster(cluster_file);
   const std::array known{VariableSpec{std::string(variable), kMaxKeys}};
-  const detect::FileRules all = detect::known_rules(detect::read_limits(cluster_file, cluster), known).rules;
-  if (all.empty() && !detect::position_of(cluster.variables, variable)) {
+  const detector::FileRules all = detector::known_rules(detector::read_limits(cluster_file, cluster), known).rules;
+  if (all.empty() && !detector::position_of(cluster.variables, variable)) {
     throw Error(fmt::format("{} has no variable named {}", cluster_file.string(), variable));
   }
   const auto found = all.begin();

@@ -7,7 +7,7 @@
 #include <span>
 #include "detector/alerts/rules.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// By the variable's position in the cluster, for those that have a limit.
 using FileRules = std::map<std::uint32_t, Rules>;
@@ -32,4 +32,4 @@ struct KnownRules {
 };
 KnownRules known_rules(NamedRules all, std::span<const VariableSpec> known);
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

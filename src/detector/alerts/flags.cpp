@@ -5,7 +5,7 @@
 #include <memory>
 #include <utility>
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 /// Only the book knows which alerts are the smallest. While it is behind, so many more than it keeps may start.
@@ -130,7 +130,7 @@ std::uint64_t Flags::take(const RatePeak& peak, const RateReport& report, const 
   return 0;
 }
 
-std::optional<Ending> Flags::tell(News& news, Time now) {
+std::optional<EndVerdict> Flags::tell(News& news, Time now) {
   Alert& alert = news.alert;
   const auto found = flags_.find(alert.subject());
   if (found == flags_.end() || found->second.id != alert.id) {
@@ -141,7 +141,7 @@ std::optional<Ending> Flags::tell(News& news, Time now) {
     return std::nullopt;
   }
   if (news.kind == News::Kind::kCalm && found->second.last_over > alert.metered.last_over) {
-    return Ending{alert.id, found->second.last_over};
+    return EndVerdict{alert.id, found->second.last_over};
   }
   just_ended_[found->first] = news.calm_to;
   flags_.erase(found);
@@ -150,7 +150,7 @@ std::optional<Ending> Flags::tell(News& news, Time now) {
   if (options_.on_alert) {
     options_.on_alert(alert);
   }
-  return Ending{alert.id, now, true};
+  return EndVerdict{alert.id, now, true};
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

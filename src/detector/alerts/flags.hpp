@@ -12,7 +12,7 @@
 #include "detector/alerts/alert.hpp"
 #include "detector/alerts/rule_table.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// A peak from longer ago than this starts no alert. A meter takes no tick longer than 300 ms, so nothing is flagged a
 /// second after its traffic.
@@ -45,7 +45,7 @@ struct News {
 };
 
 /// The answer to the news that an alert should end.
-struct Ending {
+struct EndVerdict {
   std::uint64_t id = 0;
   /// If it has not ended, this is when its subject was over the limit again.
   Time at;
@@ -80,7 +80,7 @@ class Flags {
   /// A flood gets an alert only above `bar` times its limit. The result is valid until the next call.
   const Judgment& judge(const RateReport& report, const RuleTable& rules, double bar, Time now);
   /// Tells of a proof or an end. It refuses to end an alert whose subject has risen again since the book looked.
-  std::optional<Ending> tell(News& news, Time now);
+  std::optional<EndVerdict> tell(News& news, Time now);
   [[nodiscard]] std::size_t size() const { return flags_.size(); }
 
  private:
@@ -104,4 +104,4 @@ class Flags {
   Alert alert_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

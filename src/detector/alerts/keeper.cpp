@@ -7,7 +7,7 @@
 
 #include "runtime/os/thread.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 /// Most of the book's cost is that each alert is cold. In this time every meter sends a list, and only the first of
@@ -16,12 +16,12 @@ constexpr int kGatherMs = 400;
 
 }  // namespace
 
-Keeper::Keeper(std::function<void()> work)
+AlertKeeper::AlertKeeper(std::function<void()> work)
     : urged_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
       thread_(start_thread([this, work = std::move(work)](const std::stop_token& stop) { run(work, stop); },
                            "tc-alerts")) {}
 
-void Keeper::wake(bool is_urgent) {
+void AlertKeeper::wake(bool is_urgent) {
   if (is_urgent) {
     ::eventfd_write(urged_.fd(), 1);
   }
@@ -30,7 +30,7 @@ void Keeper::wake(bool is_urgent) {
   }
 }
 
-void Keeper::run(const std::function<void()>& work, const std::stop_token& stop) {
+void AlertKeeper::run(const std::function<void()>& work, const std::stop_token& stop) {
   const std::stop_callback ending(stop, [this] { wake(true); });
   while (!stop.stop_requested()) {
     is_wanted_.wait(false);
@@ -43,4 +43,4 @@ void Keeper::run(const std::function<void()>& work, const std::stop_token& stop)
   }
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -7,12 +7,12 @@
 
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// An ordinary thread, so it gets only the time that the flags and the ticks leave.
-class Keeper {
+class AlertKeeper {
  public:
-  explicit Keeper(std::function<void()> work);
+  explicit AlertKeeper(std::function<void()> work);
 
   /// It never waits. The work is done soon, or at once if it `is_urgent`.
   void wake(bool is_urgent);
@@ -25,4 +25,4 @@ class Keeper {
   std::jthread thread_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

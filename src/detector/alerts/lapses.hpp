@@ -10,7 +10,7 @@
 
 #include "tallycast/node.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 inline constexpr Duration kLapseKept = std::chrono::minutes(5);
 
@@ -48,4 +48,4 @@ class Lapses {
   std::map<std::pair<std::string_view, bool>, Time> last_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

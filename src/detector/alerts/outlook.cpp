@@ -9,7 +9,7 @@
 #include "detector/alerts/region_names.hpp"
 #include "protocol/fast/signal/target.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -340,4 +340,4 @@ Coarseness Outlook::coarseness(Time now) const {
   return worst;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "detector/alerts/sure_rate.hpp"
 #include "tallycast/node.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 class Outlook {
  public:
@@ -77,4 +77,4 @@ class Outlook {
   std::vector<std::optional<Source>> sources_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

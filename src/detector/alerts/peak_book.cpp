@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 /// Ranks floods of small packets beside floods of large ones.
@@ -56,4 +56,4 @@ std::vector<RecordedPeak> PeakBook::peaks(Time now) const {
   return recent;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

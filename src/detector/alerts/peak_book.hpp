@@ -9,7 +9,7 @@
 
 #include "tallycast/rates.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// Past this, the lowest give way.
 inline constexpr std::size_t kMostPeaks = 4096;
@@ -43,4 +43,4 @@ class PeakBook {
   absl::flat_hash_map<Subject, RecordedPeak> peaks_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

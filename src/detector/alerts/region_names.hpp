@@ -10,7 +10,7 @@
 
 #include "protocol/machine/places.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// In the order of RatePeak::regions.
 inline std::vector<std::string> names_of_regions(const Cluster& cluster) {
@@ -46,4 +46,4 @@ inline std::vector<std::string> names_of_regions(std::uint64_t bits, std::span<c
   return names;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

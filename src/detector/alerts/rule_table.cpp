@@ -4,7 +4,7 @@
 
 #include "protocol/fast/rates/target_table.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 RuleTable::RuleTable(Rules rules, Duration window)
     : plan_(rules.query(window)), rules_(std::move(rules)), names_(std::exchange(rules_.names, {})), window_(window) {
@@ -74,4 +74,4 @@ const Rule& RuleTable::rule(Subject subject, const RateTarget& target) const {
   return group ? rules_.sums[*group].rule : no_limit_;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

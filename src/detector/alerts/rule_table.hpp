@@ -9,7 +9,7 @@
 #include "protocol/fast/signal/key_names.hpp"
 #include "tallycast/rates.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// Whether `limit` has a figure, in bits or in packets, of which `level` says nothing.
 constexpr bool lacks_figure(const Rate& level, const Rate& limit) {
@@ -76,4 +76,4 @@ class RuleTable {
   std::vector<Rule> strictest_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 
 #include "protocol/fast/rates/target_table.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 constexpr Duration kMaxHold = std::chrono::hours(24 * 7);
@@ -68,4 +68,4 @@ Limits Rules::limits() const { return query(RateLimit{}.window).limits(); }
 
 void Rules::validate() const { query(RateLimit{}.window).validate(); }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

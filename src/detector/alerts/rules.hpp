@@ -13,7 +13,7 @@ namespace tallycast {
 struct TargetLimit;
 }
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 using tallycast::Rate;
 
@@ -88,4 +88,4 @@ struct Rules {
   void validate() const;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 #include "protocol/fast/meter/cells.hpp"
 #include "protocol/fast/meter/evidence.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -25,11 +25,11 @@ constexpr int kIntervalsWithin = 5;
 /// A flood that is sure to be flagged may have this many standard deviations too few samples.
 constexpr double kBadLuck = 3.5;
 /// A multiple of the limit that samples need is found in such steps.
-constexpr double kStep = 1.03;
+constexpr double kSearchStep = 1.03;
 constexpr double kLargestFlood = 1e12;
 
 /// A stretch of a flood by which a meter can prove it.
-struct Stretch {
+struct ProvingStretch {
   Duration length{};
   /// The flood's true rate is up to this many times the mean that the meter finds.
   double dilution = INFINITY;
@@ -39,9 +39,9 @@ struct Stretch {
 
 /// The longest flood that can be flagged in the time that the rules allow, or else the shortest that is promised a
 /// flag.
-class Flood {
+class SteadyFlood {
  public:
-  Flood(const RuleTable& rules, const Rule& rule, const Coarseness& counts)
+  SteadyFlood(const RuleTable& rules, const Rule& rule, const Coarseness& counts)
       : counts_(counts),
         limit_{rule.limit.bits_per_s / std::max(counts.largest_sample / double{rates::kFullPacket}, 1.0),
                rule.limit.packets_per_s},
@@ -77,14 +77,14 @@ class Flood {
 
  private:
   /// The nearest window lacks `missed` of the flood, and loses up to an interval at each end.
-  [[nodiscard]] Stretch in_window(Duration missed) const {
+  [[nodiscard]] ProvingStretch in_window(Duration missed) const {
     const Duration left = window_ - (2 * counts_.interval) - missed;
-    return left > Duration{} ? Stretch{left, counts_.thinning * DatedCounts::kMostRounding * window_ / left}
-                             : Stretch{};
+    return left > Duration{} ? ProvingStretch{left, counts_.thinning * DatedCounts::kMostRounding * window_ / left}
+                             : ProvingStretch{};
   }
 
   /// A span must hold an interval on each side of the flood, and runs on to the newest counts of any ingress.
-  [[nodiscard]] Stretch in_span() const {
+  [[nodiscard]] ProvingStretch in_span() const {
     const Duration kept = std::min(
         length_,
         std::max(window_ * rates::Evidence::kWindowsKept, counts_.interval * rates::Evidence::kIntervalsKept) / 2);
@@ -92,15 +92,15 @@ class Flood {
     return {kept, counts_.thinning * kSpanMargin * span / kept, window_ / 4};
   }
 
-  [[nodiscard]] double with_noise(const Stretch& stretch) const {
+  [[nodiscard]] double with_noise(const ProvingStretch& stretch) const {
     double multiple = stretch.dilution;
     while (counts_.sampling > 1 && multiple < kLargestFlood && !samples_prove(multiple, stretch)) {
-      multiple *= kStep;
+      multiple *= kSearchStep;
     }
     return multiple;
   }
 
-  [[nodiscard]] bool samples_prove(double multiple, const Stretch& stretch) const {
+  [[nodiscard]] bool samples_prove(double multiple, const ProvingStretch& stretch) const {
     const auto at_limit = [this](Duration length) {
       return rates::packets_at(limit_) * std::chrono::duration<double>(length).count() / counts_.sampling;
     };
@@ -133,12 +133,12 @@ Counts per_second(const Rate& rate) {
 Counts excess(const RuleTable& rules, double times) { return per_second(rules.general().rate * (times - 1)); }
 
 void add_coarseness(NodeStatus& status, const RuleTable& rules, const Coarseness& counts, std::string_view whose) {
-  const auto flood = [&](const Rule& rule) { return Flood(rules, rule, counts); };
+  const auto flood = [&](const Rule& rule) { return SteadyFlood(rules, rule, counts); };
   double multiple = 1;
   for (const Rule& rule : rules.stated()) {
     multiple = rule.limit != Rate{} ? std::max(multiple, flood(rule).sure_multiple()) : multiple;
   }
-  if (std::ranges::any_of(rules.strictest(), &Flood::has_long_intervals, flood)) {
+  if (std::ranges::any_of(rules.strictest(), &SteadyFlood::has_long_intervals, flood)) {
     status.weaken(
         "long_intervals",
         fmt::format("The counts of {} have no exact times, but intervals of up to {} ms. So floods there are flagged "
@@ -154,9 +154,9 @@ void add_coarseness(NodeStatus& status, const RuleTable& rules, const Coarseness
     const auto found = std::ranges::find_if(table.strictest(), holds, flood);
     return found != table.strictest().end() ? &*found : nullptr;
   };
-  const Rule* sparse = find(rules, &Flood::has_sparse_samples);
+  const Rule* sparse = find(rules, &SteadyFlood::has_sparse_samples);
   if (sparse == nullptr && rules.of_targets() != nullptr) {
-    sparse = find(*rules.of_targets(), &Flood::has_sparse_samples);
+    sparse = find(*rules.of_targets(), &SteadyFlood::has_sparse_samples);
   }
   if (sparse != nullptr) {
     status.weaken(
@@ -168,7 +168,8 @@ void add_coarseness(NodeStatus& status, const RuleTable& rules, const Coarseness
         Counts{});
   }
 
-  if (const Rule* const rule = find(rules, [&](const Flood& one) { return one.entries() < rules.min_samples(); })) {
+  if (const Rule* const rule =
+          find(rules, [&](const SteadyFlood& one) { return one.entries() < rules.min_samples(); })) {
     status.weaken("min_samples",
                   fmt::format("An alert needs {} entries, but a flood through one ingress may give only {} in the time "
                               "that is allowed, at any rate. Lower min_samples, or raise detect_within_ms.",
@@ -197,4 +198,4 @@ std::optional<Rate> sure_rate(const NodeStatus& status, const Rate& limit) {
   return Rate{sure(&Rate::bits_per_s), sure(&Rate::packets_per_s)};
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include "detector/alerts/rule_table.hpp"
 #include "tallycast/node.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// The multiple of its limit from which a flood is promised a flag.
 inline constexpr double kWeakestFlood = 1.15;
@@ -38,4 +38,4 @@ std::optional<Rate> sure_rate(const NodeStatus& status, const Rate& limit);
 Counts per_second(const Rate& rate);
 Counts excess(const RuleTable& rules, double times);
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <set>
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 double add_target_weakness(NodeStatus& status, const Outlook& outlook, const RuleTable& rules,
                            const Coarseness& of_keys, Time now) {
@@ -35,4 +35,4 @@ double add_target_weakness(NodeStatus& status, const Outlook& outlook, const Rul
   return multiple;
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

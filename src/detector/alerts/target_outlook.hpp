@@ -3,7 +3,7 @@
 
 #include "detector/alerts/outlook.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// `outlook` has the reports on targets, and `rules` is a RuleTable::of_targets(). Whatever weakens those becomes one
 /// weakness, which leaves the sure rate of prefixes as it is. Returns the multiple of its limit from which a target's
@@ -12,4 +12,4 @@ namespace tallycast::detect {
 double add_target_weakness(NodeStatus& status, const Outlook& outlook, const RuleTable& rules,
                            const Coarseness& of_keys, Time now);
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

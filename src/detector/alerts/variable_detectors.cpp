@@ -1,6 +1,6 @@
 #include "detector/alerts/variable_detectors.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 template <typename Host>
 void VariableDetectors::follow(Host& host, const FileRules& all, DetectorOptions options) {
@@ -55,4 +55,4 @@ void VariableDetectors::set_rules(Aggregator& aggregator, const KnownRules& know
   follow(aggregator, known.rules, std::move(options));
 }
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include "detector/alerts/detector.hpp"
 #include "detector/alerts/file_rules.hpp"
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 
 /// For one thread at a time. It must live until its node has stopped.
 class VariableDetectors {
@@ -36,4 +36,4 @@ class VariableDetectors {
   std::map<std::uint32_t, std::unique_ptr<Detector>> detectors_;
 };
 
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -4,17 +4,15 @@
 
 #include "detector/actor/alert_json.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 /// Long enough for the last of the actors to act on a short alert.
 constexpr Duration kBanMayCome = std::chrono::seconds(4);
 /// Attacks that ended before that are looked at only this often.
 constexpr Duration kBetweenRounds = std::chrono::milliseconds(500);
 
-void add_actions(Json& actions, const act::Ban& ban) {
+void add_actions(Json& actions, const Ban& ban) {
   const auto note = [&](const Json& action) {
     if (actions.size() < 2 * kMostNoted && std::ranges::count(actions, action) == 0) {
       actions.push_back(action);
@@ -28,33 +26,33 @@ void add_actions(Json& actions, const act::Ban& ban) {
   if (ban.diverted) {
     note({{"action", "divert"}, {"prefix", prefix}, {"response", ban.response}});
   }
-  for (const act::TrafficKind& filter : ban.filters) {
-    note({{"action", "flowspec"}, {"prefix", prefix}, {"filter", act::kind_json(filter)}});
+  for (const TrafficKind& filter : ban.filters) {
+    note({{"action", "flowspec"}, {"prefix", prefix}, {"filter", kind_json(filter)}});
   }
 }
 
 class BanFinder {
  public:
-  BanFinder(std::span<const act::Ban> bans, const act::Groups& groups) : bans_(bans), groups_(&groups) {
-    for (const act::Ban& ban : bans) {
+  BanFinder(std::span<const Ban> bans, const Groups& groups) : bans_(bans), groups_(&groups) {
+    for (const Ban& ban : bans) {
       lengths_.insert(ban.prefix.length());
     }
   }
 
   /// A prefix's own ban, and those around it that floods have caused or that divert it. For a sum, its diversions.
-  [[nodiscard]] std::vector<const act::Ban*> of(const ActionNotes::Convicted& convicted) const {
-    std::vector<const act::Ban*> found;
+  [[nodiscard]] std::vector<const Ban*> of(const ActionNotes::Convicted& convicted) const {
+    std::vector<const Ban*> found;
     for (const Prefix& prefix : convicted.prefixes) {
       for (auto length = lengths_.lower_bound(prefix.length()); length != lengths_.end(); ++length) {
         const Prefix around(prefix.address(), *length);
-        const auto ban = std::ranges::lower_bound(bans_, around, {}, &act::Ban::prefix);
+        const auto ban = std::ranges::lower_bound(bans_, around, {}, &Ban::prefix);
         if (ban != bans_.end() && ban->prefix == around && (around == prefix || !ban->by_hand || ban->diverted)) {
           found.push_back(&*ban);
         }
       }
     }
-    if (const act::Group* const group = convicted.sum.empty() ? nullptr : groups_->named(convicted.sum)) {
-      for (const act::Ban& ban : bans_) {
+    if (const Group* const group = convicted.sum.empty() ? nullptr : groups_->named(convicted.sum)) {
+      for (const Ban& ban : bans_) {
         const auto overlaps = [&](const Prefix& it) { return it.contains(ban.prefix) || ban.prefix.contains(it); };
         if (ban.diverted && ban.response == group->on_sum && std::ranges::any_of(group->prefixes, overlaps)) {
           found.push_back(&ban);
@@ -65,8 +63,8 @@ class BanFinder {
   }
 
  private:
-  std::span<const act::Ban> bans_;
-  const act::Groups* groups_;
+  std::span<const Ban> bans_;
+  const Groups* groups_;
   std::set<unsigned, std::greater<>> lengths_;
 };
 
@@ -79,7 +77,7 @@ void ActionNotes::follow(std::uint64_t serial, const std::string& subject, Convi
   }
 }
 
-void ActionNotes::note(std::span<const act::Ban> bans, const act::Groups& groups, AttackHistory& history, Time now) {
+void ActionNotes::note(std::span<const Ban> bans, const Groups& groups, AttackHistory& history, Time now) {
   const bool is_round = now >= next_round_;
   next_round_ = is_round ? now + kBetweenRounds : next_round_;
   const BanFinder finder(bans, groups);
@@ -90,13 +88,13 @@ void ActionNotes::note(std::span<const act::Ban> bans, const act::Groups& groups
     if (is_old && !is_round) {
       continue;
     }
-    const std::vector<const act::Ban*> found = finder.of(convicted);
-    if (is_old && (std::ranges::all_of(found, &act::Ban::by_hand) || !history.would_keep(serial))) {
+    const std::vector<const Ban*> found = finder.of(convicted);
+    if (is_old && (std::ranges::all_of(found, &Ban::by_hand) || !history.would_keep(serial))) {
       followed_.erase(place);
       continue;
     }
     const std::size_t before = actions.size();
-    for (const act::Ban* ban : found) {
+    for (const Ban* ban : found) {
       add_actions(actions, *ban);
     }
     if (actions.size() != before) {
@@ -105,4 +103,4 @@ void ActionNotes::note(std::span<const act::Ban> bans, const act::Groups& groups
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 #include "detector/attacks/attack_history.hpp"
 #include "detector/bans/ban.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// The most prefixes whose actions the history lists for one attack.
 inline constexpr std::size_t kMostNoted = 64;
@@ -20,7 +20,7 @@ class ActionNotes {
  public:
   /// What was proved to be over the limit.
   struct Convicted {
-    std::set<ingest::Prefix> prefixes;
+    std::set<Prefix> prefixes;
     /// The name of a group, if it was its sum.
     std::string sum;
   };
@@ -29,7 +29,7 @@ class ActionNotes {
   void follow(std::uint64_t serial, const std::string& subject, Convicted convicted, Time now);
   [[nodiscard]] bool empty() const { return followed_.empty(); }
   /// `bans` are in order of prefix.
-  void note(std::span<const act::Ban> bans, const act::Groups& groups, AttackHistory& history, Time now);
+  void note(std::span<const Ban> bans, const Groups& groups, AttackHistory& history, Time now);
 
  private:
   struct Followed {
@@ -44,4 +44,4 @@ class ActionNotes {
   Time next_round_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 void Agenda::put(std::uint64_t serial, const Slot& slot) {
   remove(serial);
@@ -56,4 +56,4 @@ std::vector<std::uint64_t> Agenda::take(Time now, std::size_t most) {
   return taken;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Attacks of each stage wait in a line of their own, and the lines take turns. So however many attacks begin, a ban
 /// is renewed and a proof that is under way is finished, and however many go on, a new one gets its first look.
@@ -43,4 +43,4 @@ class Agenda {
   std::set<std::pair<double, std::uint64_t>> by_size_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -14,7 +14,7 @@
 #include "detector/alerts/alert.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// It has the latest letter about each alert. Whichever thread swaps the letters out owns them, so that the writer
 /// waits for no other. A queue of fixed size would not do, since it could lose the end of an alert.
@@ -33,7 +33,7 @@ class AlertMail {
 
   /// For one thread at a time. The detector bounds the active alerts, and this returns false if it has to drop one that
   /// has come and gone unread.
-  bool post(const detect::Alert& alert, Letter letter) {
+  bool post(const Alert& alert, Letter letter) {
     std::unique_ptr<Letters> letters(letters_.exchange(nullptr));
     letters = letters ? std::move(letters) : std::make_unique<Letters>();
     const bool drops = letters->size() >= kMostLetters && !alert.active() && letters->erase(alert.id) != 0;
@@ -72,4 +72,4 @@ class AlertMail {
   Descriptor wake_{checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")};
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 using std::chrono::milliseconds;
 
@@ -66,15 +66,15 @@ void check_entry(const Json& entry) {
   steps_in(entry.at("rates"));
 }
 
-Json rates_json(const act::RateCurve& rates, Duration to_wall, const detect::Rate& peak) {
-  const std::vector<act::Span> steps = rates.steps();
+Json rates_json(const RateCurve& rates, Duration to_wall, const Rate& peak) {
+  const std::vector<Span> steps = rates.steps();
   if (steps.empty()) {
     return nullptr;
   }
   Json bits = Json::array();
   Json packets = Json::array();
-  for (const act::Span& step : steps) {
-    const detect::Rate rate = step.load.rate_over(rates.step());
+  for (const Span& step : steps) {
+    const Rate rate = step.load.rate_over(rates.step());
     bits.push_back(std::round(std::min(rate.bits_per_s, peak.bits_per_s)));
     packets.push_back(std::round(std::min(rate.packets_per_s, peak.packets_per_s)));
   }
@@ -84,8 +84,8 @@ Json rates_json(const act::RateCurve& rates, Duration to_wall, const detect::Rat
           {"packets_per_s", std::move(packets)}};
 }
 
-std::vector<act::Span> steps_in(const Json& rates) {
-  std::vector<act::Span> steps;
+std::vector<Span> steps_in(const Json& rates) {
+  std::vector<Span> steps;
   if (!rates.is_object()) {
     return steps;
   }
@@ -95,10 +95,10 @@ std::vector<act::Span> steps_in(const Json& rates) {
   for (Time begin(wall_time_in(rates.at("from")).time_since_epoch()); const Json& packets : rates.at("packets_per_s")) {
     steps.push_back(
         {begin, begin + length,
-         act::Load::exactly(packets.get<double>() * seconds, bits.at(steps.size()).get<double>() * seconds)});
+         SampledLoad::exactly(packets.get<double>() * seconds, bits.at(steps.size()).get<double>() * seconds)});
     begin += length;
   }
   return steps;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 #include "detector/config/json.hpp"
 #include "detector/proof/rate_curve.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Until when more traffic would have been a part of the same attack. Before version 5, that was its end.
 inline constexpr const char* kClosed = "closed";
@@ -51,8 +51,8 @@ void check_entry(const Json& entry);
 
 /// The field "rates", for a curve whose times become those of the wall clock when `to_wall` is added. Null if empty.
 /// No step is shown above the `peak`, since only the chance of sampling can have put it there.
-Json rates_json(const act::RateCurve& rates, Duration to_wall, const detect::Rate& peak = {HUGE_VAL, HUGE_VAL});
+Json rates_json(const RateCurve& rates, Duration to_wall, const Rate& peak = {HUGE_VAL, HUGE_VAL});
 /// The steps of such a field, with the times of the wall clock.
-std::vector<act::Span> steps_in(const Json& rates);
+std::vector<Span> steps_in(const Json& rates);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

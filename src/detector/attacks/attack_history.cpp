@@ -8,7 +8,7 @@
 #include <unordered_set>
 #include <utility>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostLines = 3 * kEntriesKept;
@@ -310,4 +310,4 @@ std::string AttackHistory::problem() const {
   return problem;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -21,7 +21,7 @@
 #include "detector/attacks/history_file.hpp"
 #include "detector/attacks/packet_store.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Each alert has an entry, and so has each of its victims.
 inline constexpr std::size_t kEntriesKept = 2 * kAttacksKept;
@@ -110,4 +110,4 @@ class AttackHistory {
   std::jthread writer_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 
 #include "detector/attacks/attack_parts.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// Takes out of `reports` the attack that they tell of, if it was over before `next` began. Those that outlast it, by
@@ -112,4 +112,4 @@ std::vector<MergedAttack> merge_attacks(std::vector<Json> entries) {
   return list;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

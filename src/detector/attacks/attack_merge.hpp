@@ -5,7 +5,7 @@
 
 #include "detector/config/json.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 struct MergedAttack {
   Json record;
@@ -19,4 +19,4 @@ struct MergedAttack {
 /// attack, unless most actors saw the first of them end in between.
 std::vector<MergedAttack> merge_attacks(std::vector<Json> entries);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

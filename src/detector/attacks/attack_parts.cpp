@@ -8,7 +8,7 @@
 #include <set>
 #include <tuple>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -21,25 +21,25 @@ constexpr std::size_t kMostFindings = 16;
 
 WallTime to_wall(Time time) { return WallTime(floor<milliseconds>(time.time_since_epoch())); }
 
-std::vector<act::Span> plot_of(const Json& report) {
-  return report.contains("rates") ? steps_in(report.at("rates")) : std::vector<act::Span>();
+std::vector<Span> plot_of(const Json& report) {
+  return report.contains("rates") ? steps_in(report.at("rates")) : std::vector<Span>();
 }
 
-std::vector<act::Span> plot_within(const Json& report, const Stretch& stretch) {
-  std::vector<act::Span> steps;
+std::vector<Span> plot_within(const Json& report, const Stretch& stretch) {
+  std::vector<Span> steps;
   for (const auto& [begin, end, load] : plot_of(report)) {
     const Time from = std::max(begin, Time(stretch.from.time_since_epoch()));
     const Time to = std::min(end, Time(stretch.to.time_since_epoch()));
     if (const double share = Seconds(to - from) / (end - begin); share > 0) {
-      steps.push_back({from, to, act::Load::exactly(share * load.packets.sum, share * load.bits.sum)});
+      steps.push_back({from, to, SampledLoad::exactly(share * load.packets.sum, share * load.bits.sum)});
     }
   }
   return steps;
 }
 
-double packets_in(std::span<const act::Span> steps) {
+double packets_in(std::span<const Span> steps) {
   double packets = 0;
-  for (const act::Span& step : steps) {
+  for (const Span& step : steps) {
     packets += step.load.packets.sum;
   }
   return packets;
@@ -87,10 +87,9 @@ Json joined_list(std::span<const AttackPart> parts, const char* name, std::size_
 }
 
 Json joined_rates(std::span<const AttackPart> parts) {
-  act::RateCurve curve;
+  RateCurve curve;
   for (const AttackPart& part : parts) {
-    for (const act::Span& step :
-         &part == parts.data() ? plot_of(*part.report) : plot_within(*part.report, part.stretch)) {
+    for (const Span& step : &part == parts.data() ? plot_of(*part.report) : plot_within(*part.report, part.stretch)) {
       curve.add(step);
     }
   }
@@ -143,7 +142,7 @@ bool Stretch::covers(const Stretch& other) const {
 std::vector<AttackPart> parts_of(std::span<const Json> reports) {
   std::vector<AttackPart> fullest;
   for (const Json& report : reports) {
-    const std::vector<act::Span> plot = plot_of(report);
+    const std::vector<Span> plot = plot_of(report);
     Stretch& stretch = fullest.emplace_back(AttackPart{&report, Stretch::of(report), packets_in(plot)}).stretch;
     // The plot of an open attack lacks its last steps.
     stretch.to = plot.empty() ? stretch.to : std::clamp(to_wall(plot.back().end), stretch.from, stretch.to);
@@ -213,4 +212,4 @@ Json record_of(std::span<const Json> reports) {
   return record;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

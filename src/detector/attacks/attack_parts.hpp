@@ -6,7 +6,7 @@
 
 #include "detector/attacks/attack_entry.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 struct Stretch {
   WallTime from;
@@ -31,4 +31,4 @@ std::vector<AttackPart> parts_of(std::span<const Json> reports);
 /// The record for callers. `reports` are in order of their starts, and not empty.
 Json record_of(std::span<const Json> reports);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -8,10 +8,8 @@
 #include "detector/policy/prefix_search.hpp"
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 bool overlap(const Prefix& one, const Prefix& other) { return one.contains(other) || other.contains(one); }
 
@@ -28,7 +26,7 @@ std::string parse_time(const std::string& text) {
     }
   }
   throw HttpError(http_status::kMalformed,
-                  fmt::format("{} is not a time such as 2027-01-05 or {}", ingest::quote(text), kExample));
+                  fmt::format("{} is not a time such as 2027-01-05 or {}", quote(text), kExample));
 }
 
 }  // namespace
@@ -82,11 +80,11 @@ bool AttackSearch::take(const std::string& name, const std::string& value) {
   return true;
 }
 
-AttackSearch::AttackSearch(const Request& request, const act::Groups& groups) {
+AttackSearch::AttackSearch(const Request& request, const Groups& groups) {
   Request rest;
   for (const auto& [name, value] : request.query) {
     if (name != "count" && request.values(name).size() > 1) {
-      throw HttpError(http_status::kMalformed, fmt::format("give {} only once", ingest::quote(name)));
+      throw HttpError(http_status::kMalformed, fmt::format("give {} only once", quote(name)));
     }
     if (!take(name, value)) {
       rest.query.emplace_back(name, value);
@@ -97,9 +95,9 @@ AttackSearch::AttackSearch(const Request& request, const act::Groups& groups) {
     throw HttpError(http_status::kMalformed, "until must be later than since; a day alone stands for its start");
   }
   if (group_ && groups.named(*group_) == nullptr) {
-    throw HttpError(http_status::kMalformed, fmt::format("the rules have no group {}", ingest::quote(*group_)));
+    throw HttpError(http_status::kMalformed, fmt::format("the rules have no group {}", quote(*group_)));
   }
-  for (const act::Group& group : groups) {
+  for (const Group& group : groups) {
     if (group.name == group_) {
       members_.insert(group.prefixes.begin(), group.prefixes.end());
     }
@@ -116,7 +114,7 @@ bool AttackSearch::finds(const AttackPlace& attack) const {
   if ((subject_ && attack.subject != subject_) || (of_ && (attack.addresses != of_ || attack.is_rest))) {
     return false;
   }
-  const auto is_in_group = [this](const Prefix& prefix) { return act::longest_around(members_, prefix) != nullptr; };
+  const auto is_in_group = [this](const Prefix& prefix) { return longest_around(members_, prefix) != nullptr; };
   const auto are_in_group = [&](const auto& list) { return !list.empty() && std::ranges::all_of(list, is_in_group); };
   if (attack.addresses) {
     return (!prefix_ || overlap(*prefix_, *attack.addresses)) &&
@@ -130,4 +128,4 @@ bool AttackSearch::finds(const AttackPlace& attack) const {
          (!group_ || group_ == attack.sum || are_in_group(attack.members));
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -13,7 +13,7 @@
 #include "detector/policy/groups.hpp"
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline constexpr unsigned kDefaultAttackCount = 100;
 inline constexpr std::size_t kAttacksKept = 10'000;
@@ -26,15 +26,15 @@ constexpr Duration time_to_list(std::size_t count) {
 /// What a search looks at in the record of an attack.
 struct AttackPlace {
   /// Its victim, or else its prefix.
-  std::optional<ingest::Prefix> addresses;
+  std::optional<Prefix> addresses;
   /// The name of the group, for an attack on its sum.
   std::optional<std::string> sum;
   /// Times in UTC, which sort as text. It has no end while it goes on.
   std::string started;
   std::optional<std::string> ended;
   /// The addresses that it names, and the prefixes that the group of its sum had.
-  std::vector<ingest::Prefix> victims;
-  std::vector<ingest::Prefix> members;
+  std::vector<Prefix> victims;
+  std::vector<Prefix> members;
   std::string subject;
   bool is_rest = false;
 
@@ -46,7 +46,7 @@ class AttackSearch {
   explicit AttackSearch(std::size_t count) : count_(count) {}
   /// From the parameters of /v1/attacks. Nodes may also ask for one `subject`, for the entry that has a `sample`, or
   /// for all the traffic `of` exactly one prefix or victim. Throws HttpError.
-  AttackSearch(const Request& request, const act::Groups& groups);
+  AttackSearch(const Request& request, const Groups& groups);
 
   [[nodiscard]] std::size_t count() const { return count_; }
   /// Whether explained alerts count too.
@@ -61,17 +61,17 @@ class AttackSearch {
   std::size_t count_ = 0;
   std::optional<std::string> since_;
   std::optional<std::string> until_;
-  std::optional<ingest::Prefix> prefix_;
+  std::optional<Prefix> prefix_;
   /// The groups that overlap that prefix.
   std::set<std::string> sums_;
   std::optional<std::string> group_;
-  std::set<ingest::Prefix> members_;
+  std::set<Prefix> members_;
   std::optional<std::string> subject_;
   std::optional<std::string> sample_;
-  std::optional<ingest::Prefix> of_;
+  std::optional<Prefix> of_;
 };
 
 /// Throws HttpError with the cause.
-ingest::Prefix parse_prefix(std::string_view text);
+Prefix parse_prefix(std::string_view text);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include "detector/actor/alert_json.hpp"
 #include "detector/policy/prefix_search.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -47,25 +47,25 @@ constexpr std::size_t kMostInboxBytes = std::size_t{64} << 20U;
 constexpr Duration kWaitForVictim = milliseconds(300);
 
 /// Empty if the rules have no such sum.
-std::optional<act::Terms> terms_for_sum(const RulesFile& rules, const std::string& name) {
-  const act::Group* group = rules.policy.groups.named(name);
+std::optional<Terms> terms_for_sum(const RulesFile& rules, const std::string& name) {
+  const Group* group = rules.policy.groups.named(name);
   if (group == nullptr || !group->limits_sum()) {
     return std::nullopt;
   }
   const Duration window = group->window.value_or(rules.window);
-  return act::Terms{.allowance = {group->sum_limit, std::max(rules.actions.confirm, window)},
-                    .window = window,
-                    .hold = group->hold.value_or(rules.policy.hold),
-                    .may_divert = !group->on_sum.empty() && !rules.actions.watch_only()};
+  return Terms{.allowance = {group->sum_limit, std::max(rules.actions.confirm, window)},
+               .window = window,
+               .hold = group->hold.value_or(rules.policy.hold),
+               .may_divert = !group->on_sum.empty() && !rules.actions.watch_only()};
 }
 
-Duration steady_interval(const act::Terms& terms, int calls) {
+Duration steady_interval(const Terms& terms, int calls) {
   return terms.may_ban || terms.may_divert ? std::min(kSteadyInterval * calls, kLongestInterval) : kLongestInterval;
 }
 
 }  // namespace
 
-AttackTracker::AttackTracker(Host host, act::Actions& actions, HistoryKeeper& keeper)
+AttackTracker::AttackTracker(Host host, Actions& actions, HistoryKeeper& keeper)
     : host_(std::move(host)), actions_(&actions), keeper_(&keeper), thread_([this] { run(); }) {}
 
 AttackTracker::~AttackTracker() {
@@ -74,14 +74,14 @@ AttackTracker::~AttackTracker() {
   thread_.join();
 }
 
-void AttackTracker::on_alert(const detect::Alert& alert) { passed_over_ += mail_.post(alert, alert) ? 0 : 1; }
+void AttackTracker::on_alert(const Alert& alert) { passed_over_ += mail_.post(alert, alert) ? 0 : 1; }
 
 CommonTime AttackTracker::common_time() const {
   const std::scoped_lock lock(mutex_);
   return common_;
 }
 
-Response AttackTracker::take_samples(const Request& request) try {
+HttpResponse AttackTracker::take_samples(const Request& request) try {
   const CommonTime common = common_time();
   std::vector<Batch> batches = read_batches(request.body, common);
   const std::scoped_lock lock(mutex_);
@@ -90,7 +90,7 @@ Response AttackTracker::take_samples(const Request& request) try {
   }
   inbox_bytes_ += request.body.size();
   std::ranges::move(batches, std::back_inserter(inbox_));
-  return Response::json(Json::object());
+  return HttpResponse::json(Json::object());
 } catch (const Error& error) {
   throw HttpError(http_status::kMalformed, error.what());
 }
@@ -118,12 +118,12 @@ void AttackTracker::serve_feed(Time now) {
   }
 }
 
-std::shared_ptr<const act::Findings> AttackTracker::findings_of(const Case& attack) const {
+std::shared_ptr<const Findings> AttackTracker::findings_of(const Case& attack) const {
   return recorder_.described(attack.alert.subject(), raised_at(attack.alert) - round_trip_, Time::max()).findings;
 }
 
 // The actor takes new rules on a thread of its own, and may have them before this one does.
-void AttackTracker::weigh(Case& attack, act::Conviction& flood) {
+void AttackTracker::weigh(Case& attack, Conviction& flood) {
   flood.is_proof = flood.is_proof && past_rules_.allow(flood, attack.alert.rule, *configuration_->table);
   if (!flood.is_proof) {
     return;
@@ -135,13 +135,13 @@ void AttackTracker::weigh(Case& attack, act::Conviction& flood) {
   recorder_.convict(attack.alert.subject(), flood.prefix);
 }
 
-void AttackTracker::take_sums(Case& attack, const detect::MeteredSums& sums) {
+void AttackTracker::take_sums(Case& attack, const MeteredSums& sums) {
   const std::size_t fresh = sums.count - std::min(attack.sums_taken, sums.count);
   attack.sums_taken += fresh;
-  std::optional<act::Inquiry>& inquiry = attack.inquiry;
+  std::optional<Inquiry>& inquiry = attack.inquiry;
   const bool is_evidence = inquiry && inquiry->wants_counts() && inquiry->terms().may_be_published;
   for (const DatedSum& sum : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
-    const act::Span span{sum.from, sum.to, act::Load::exactly(sum.packets, sum.bits)};
+    const Span span{sum.from, sum.to, SampledLoad::exactly(sum.packets, sum.bits)};
     attack.rates.add(span);
     recorder_.count(attack.alert.subject(), span);
     if (is_evidence) {
@@ -166,10 +166,10 @@ void AttackTracker::run() {
     mail_.wait(configuration_ ? wake - Clock::now() : Duration());
     stopping = stopping_;
     // The mail has every alert that the meters had raised by then.
-    const std::optional<detect::Heard> heard = host_.heard(Clock::now());
+    const std::optional<Heard> heard = host_.heard(Clock::now());
     const auto mail = mail_.take();
     follow_configuration();
-    for (const detect::Alert& alert : std::views::values(mail)) {
+    for (const Alert& alert : std::views::values(mail)) {
       take(alert);
     }
     if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
@@ -196,7 +196,7 @@ void AttackTracker::run() {
 
 // The detector reports only starts and ends, and the peak may come between them.
 void AttackTracker::refresh() {
-  for (const detect::Alert& alert : host_.active_alerts(kMostRefreshed)) {
+  for (const Alert& alert : host_.active_alerts(kMostRefreshed)) {
     // This list may be older than the mail, and must not take an end back.
     if (const auto serial = serials_.find(alert.id);
         serial != serials_.end() && cases_.at(serial->second).alert.active()) {
@@ -205,7 +205,7 @@ void AttackTracker::refresh() {
   }
 }
 
-act::BanRules AttackTracker::ban_rules() const {
+BanRules AttackTracker::ban_rules() const {
   const RulesFile& rules = configuration_->rules;
   return {&rules.policy, &rules.actions, configuration_->table.get(), rules.window};
 }
@@ -222,11 +222,11 @@ void AttackTracker::follow_configuration() {
   }
 }
 
-const act::TargetRule* AttackTracker::rule_of_target(const detect::Alert& alert) const {
+const TargetPolicy* AttackTracker::rule_of_target(const Alert& alert) const {
   return configuration_->rules.policy.targets.find(alert.target().limit);
 }
 
-std::optional<detect::Heard> AttackTracker::within_looks(std::optional<detect::Heard> heard) const {
+std::optional<Heard> AttackTracker::within_looks(std::optional<Heard> heard) const {
   if (!heard) {
     return std::nullopt;
   }
@@ -237,7 +237,7 @@ std::optional<detect::Heard> AttackTracker::within_looks(std::optional<detect::H
     }
     const Time looked = std::max(attack.looked, attack.alert.started);
     heard->until = std::min(heard->until, looked);
-    for (const detect::IngressShare& ingress : attack.alert.ingresses) {
+    for (const IngressShare& ingress : attack.alert.ingresses) {
       if (std::max(feed_.heard_until(attack.alert.subject(), ingress.replica), attack.alert.started) <
           looked - kLateSamples - travel()) {
         heard->unheard.insert(ingress.replica);
@@ -249,16 +249,16 @@ std::optional<detect::Heard> AttackTracker::within_looks(std::optional<detect::H
 
 void AttackTracker::enter_host(Case& attack, Time now) {
   attack.verdict_due = attack.alert.active() ? std::optional(now + kLongestInterval / 2) : std::nullopt;
-  const act::TargetRule* const rule = rule_of_target(attack.alert);
+  const TargetPolicy* const rule = rule_of_target(attack.alert);
   if (rule == nullptr) {
     return;
   }
-  const act::Terms terms = ban_rules().terms_for(*rule, ingest::prefix_of(attack.alert.target()));
+  const Terms terms = ban_rules().terms_for(*rule, prefix_of(attack.alert.target()));
   if (!terms.may_ban || !terms.is_proved_by_meters) {
     return;
   }
   const RateLimit needed{terms.allowance.limit, terms.allowance.period};
-  for (act::Conviction& conviction : act::convictions_by(attack.alert, host_.metered(attack.latest_alert), now)) {
+  for (Conviction& conviction : convictions_by(attack.alert, host_.metered(attack.latest_alert), now)) {
     // A proof under a limit that has changed since is only a reading.
     conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed;
     conviction.findings = findings_of(attack);
@@ -268,30 +268,30 @@ void AttackTracker::enter_host(Case& attack, Time now) {
 }
 
 void AttackTracker::apply_terms(Case& attack) {
-  const detect::Alert& alert = attack.alert;
+  const Alert& alert = attack.alert;
   // An alert may come before the change file that names its key.
-  const std::optional<ingest::Prefix> tracked = act::prefix_of(alert, *configuration_->table);
-  std::optional<act::Terms> terms = alert.is_sum() ? terms_for_sum(configuration_->rules, alert.rule) : std::nullopt;
-  if (const act::TargetRule* const rule = rule_of_target(alert)) {
-    terms = ban_rules().terms_for(*rule, ingest::prefix_of(alert.target()));
+  const std::optional<Prefix> tracked = prefix_of(alert, *configuration_->table);
+  std::optional<Terms> terms = alert.is_sum() ? terms_for_sum(configuration_->rules, alert.rule) : std::nullopt;
+  if (const TargetPolicy* const rule = rule_of_target(alert)) {
+    terms = ban_rules().terms_for(*rule, prefix_of(alert.target()));
     terms->may_ban = terms->may_ban && !terms->is_proved_by_meters;
   } else if (tracked && alert.key && !alert.of_target) {
     terms = ban_rules().terms_for(*tracked);
     terms->may_ban = terms->may_ban && !configuration_->table->retired(*alert.key);
   } else if (!terms && attack.inquiry) {
     // Its limit is gone, and so are the rules that its terms referred to.
-    const act::Terms& last = attack.inquiry->terms();
+    const Terms& last = attack.inquiry->terms();
     terms = {.allowance = last.allowance, .window = last.window, .hold = last.hold};
   }
   if (terms) {
     terms->round_trip = round_trip_;
-    terms->exempt_until = [this](const ingest::Prefix& prefix) { return actions_->exemption_end(prefix); };
+    terms->exempt_until = [this](const Prefix& prefix) { return actions_->exemption_end(prefix); };
     // Allowed traffic has no limit to be over, so its records end.
-    const bool is_allowed = tracked && act::longest_around(configuration_->rules.policy.allow, *tracked) != nullptr;
-    const act::Terms unlimited{.allowance = {{}, terms->allowance.period},
-                               .window = terms->window,
-                               .hold = terms->hold,
-                               .round_trip = round_trip_};
+    const bool is_allowed = tracked && longest_around(configuration_->rules.policy.allow, *tracked) != nullptr;
+    const Terms unlimited{.allowance = {{}, terms->allowance.period},
+                          .window = terms->window,
+                          .hold = terms->hold,
+                          .round_trip = round_trip_};
     recorder_.set_terms(alert.subject(), tracked, is_allowed ? unlimited : *terms);
   }
   if (terms && attack.inquiry) {
@@ -317,7 +317,7 @@ void AttackTracker::close(Case& attack, Time now) {
   agenda_.remove(attack.serial);
 }
 
-void AttackTracker::take(const detect::Alert& alert) {
+void AttackTracker::take(const Alert& alert) {
   const auto serial = serials_.find(alert.id);
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
@@ -344,7 +344,7 @@ void AttackTracker::take(const detect::Alert& alert) {
     close(attack, *alert.ended);
   }
   attack.verdict_due = alert.is_sum() || (alert.is_host() && !attack.verdict_due) ? Clock::now() : attack.verdict_due;
-  const auto last_proved = [](const detect::Alert& of) { return of.proof().value_or(detect::HostProof{}).last_over; };
+  const auto last_proved = [](const Alert& of) { return of.proof().value_or(HostProof{}).last_over; };
   const bool has_new_proof = last_proved(alert) > last_proved(attack.alert);
   attack.alert.of_target = has_new_proof ? alert.of_target : attack.alert.of_target;
   if (has_new_proof || (alert.ended && alert.is_host())) {
@@ -360,22 +360,22 @@ void AttackTracker::enter_sum(Case& attack, Time now) {
   if (!attack.closed && findings_of(attack)->victims.empty() && !has_waited()) {
     return;
   }
-  const detect::Alert& alert = attack.alert;
+  const Alert& alert = attack.alert;
   attack.verdict_due = alert.active() ? std::optional(now + kLongestInterval) : std::nullopt;
-  if (const act::Group* group = configuration_->rules.policy.groups.named(alert.rule);
+  if (const Group* group = configuration_->rules.policy.groups.named(alert.rule);
       group != nullptr && group->alert_only != true) {
-    const act::Conviction flood{.rate = alert.rate,
-                                .passed = {alert.limit},
-                                .proved_from = alert.started,
-                                .last_over = alert.ended.value_or(now),
-                                .lasting = alert.active(),
-                                .findings = findings_of(attack)};
+    const Conviction flood{.rate = alert.rate,
+                           .passed = {alert.limit},
+                           .proved_from = alert.started,
+                           .last_over = alert.ended.value_or(now),
+                           .lasting = alert.active(),
+                           .findings = findings_of(attack)};
     sightings_.verdicts.push_back({flood, alert, true});
   }
 }
 
 // Sparse samples may end an alert in the middle of a flood. The tracker weighs all of them, and knows better.
-AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
+AttackTracker::Case& AttackTracker::open(const Alert& alert) {
   if (const auto before = latest_serials_.find(alert.subject()); before != latest_serials_.end()) {
     Case& attack = cases_.at(before->second);
     if (!attack.closed && attack.inquiry && !attack.inquiry->is_calm() && attack.alert.ended &&
@@ -425,7 +425,7 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
 }
 
 // An ingress that has yet to reload counts an added prefix's traffic for the one around it, whose limit may be lower.
-bool AttackTracker::is_of_other_limit(const ingest::Prefix& prefix, const detect::Alert& alert) const {
+bool AttackTracker::is_of_other_limit(const Prefix& prefix, const Alert& alert) const {
   if (alert.of_target) {
     return std::ranges::count(configuration_->rules.policy.targets.applying_to(prefix), rule_of_target(alert)) == 0;
   }
@@ -433,22 +433,22 @@ bool AttackTracker::is_of_other_limit(const ingest::Prefix& prefix, const detect
          configuration_->table->longest_match(prefix.address()) != alert.key;
 }
 
-void AttackTracker::enter_floods(Case& attack, std::span<const act::Conviction> convictions) {
-  for (const act::Conviction& conviction : convictions) {
+void AttackTracker::enter_floods(Case& attack, std::span<const Conviction> convictions) {
+  for (const Conviction& conviction : convictions) {
     sightings_.verdicts.push_back({conviction, attack.inquiry->alert_for(conviction, attack.alert)});
   }
-  for (const act::Conviction& reading : attack.inquiry->readings()) {
+  for (const Conviction& reading : attack.inquiry->readings()) {
     if (!is_of_other_limit(reading.prefix, attack.alert)) {
       sightings_.verdicts.push_back({reading, attack.alert});
     }
   }
 }
 
-void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
-  act::Inquiry& inquiry = *attack.inquiry;
-  std::vector<act::Conviction> convictions = inquiry.judge(look);
-  std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
-  for (act::Conviction& conviction : convictions) {
+void AttackTracker::conclude(Case& attack, const Inquiry::Look& look) {
+  Inquiry& inquiry = *attack.inquiry;
+  std::vector<Conviction> convictions = inquiry.judge(look);
+  std::erase_if(convictions, [&](const Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
+  for (Conviction& conviction : convictions) {
     weigh(attack, conviction);
     attack.last_proved =
         std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
@@ -463,14 +463,14 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
       is_early || inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
   attack.looked = look.now;
   using enum Agenda::Stage;
-  const bool is_proved = std::ranges::any_of(convictions, &act::Conviction::lasting);
+  const bool is_proved = std::ranges::any_of(convictions, &Conviction::lasting);
   attack.slot.stage = is_proved ? kProved : kUndecided;
   if (inquiry.is_calm() || !(is_proved || inquiry.has_suspect())) {
     attack.slot.stage = kCalm;
   }
   // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
   const bool is_allowed = inquiry.tracked()
-                              ? act::longest_around(configuration_->rules.policy.allow, *inquiry.tracked()) != nullptr
+                              ? longest_around(configuration_->rules.policy.allow, *inquiry.tracked()) != nullptr
                               : !terms_for_sum(configuration_->rules, attack.alert.rule);
   const bool is_lifted = attack.alert.of_target && rule_of_target(attack.alert) == nullptr;
   const bool waits =
@@ -491,7 +491,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   if (!attack.inquiry || !attack.inquiry->tracked()) {
     return "";
   }
-  const ingest::Prefix& tracked = *attack.inquiry->tracked();
+  const Prefix& tracked = *attack.inquiry->tracked();
   if (tracked.length() == 0 && !configuration_->rules.actions.watch_only()) {
     return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
                        tracked.to_string());
@@ -504,7 +504,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
       now - attack.alert.started < kUndecidedTooLong) {
     return "";
   }
-  const act::Terms& terms = attack.inquiry->terms();
+  const Terms& terms = attack.inquiry->terms();
   const std::string prefix = tracked.to_string();
   const SampleFeed::Laggard laggard = feed_.laggard(attack.alert, now);
   if (attack.looked - laggard.heard_until > kUndecidedTooLong + travel() &&
@@ -581,4 +581,4 @@ std::vector<std::string> AttackTracker::problems() const {
   return problems;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -25,7 +25,7 @@
 #include "detector/proof/ban_rules.hpp"
 #include "detector/proof/past_rules.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// It has a thread of its own, which drives the machines for samples, proofs and records. Any thread may use it.
 class AttackTracker {
@@ -34,16 +34,16 @@ class AttackTracker {
   struct Host {
     std::function<std::shared_ptr<const Configuration>()> configuration;
     /// The oldest so many.
-    std::function<std::vector<detect::Alert>(std::size_t)> active_alerts;
+    std::function<std::vector<Alert>(std::size_t)> active_alerts;
     SampleHost samples;
     /// As Detector::metered.
-    std::function<detect::MeteredSums(std::uint64_t)> metered;
+    std::function<MeteredSums(std::uint64_t)> metered;
     /// As Detector::heard.
-    std::function<std::optional<detect::Heard>(Time)> heard;
+    std::function<std::optional<Heard>(Time)> heard;
   };
 
   /// `actions` and `keeper` must outlive it.
-  AttackTracker(Host host, act::Actions& actions, HistoryKeeper& keeper);
+  AttackTracker(Host host, Actions& actions, HistoryKeeper& keeper);
   AttackTracker(const AttackTracker&) = delete;
   AttackTracker& operator=(const AttackTracker&) = delete;
   AttackTracker(AttackTracker&&) = delete;
@@ -51,10 +51,10 @@ class AttackTracker {
   ~AttackTracker();
 
   /// For DetectorOptions::on_alert and on_proof. Only queues the alert, and is for one thread at a time.
-  void on_alert(const detect::Alert& alert);
+  void on_alert(const Alert& alert);
 
   /// For kSamplesPath.
-  Response take_samples(const Request& request);
+  HttpResponse take_samples(const Request& request);
 
   [[nodiscard]] const Recorder& recorder() const { return recorder_; }
   /// As of the thread's last turn.
@@ -65,18 +65,18 @@ class AttackTracker {
   /// An attack that is under way, or ended so lately that more may be learnt of it.
   struct Case {
     /// It starts with the attack's first alert, and ends with its last.
-    detect::Alert alert;
+    Alert alert;
     std::uint64_t serial = 0;
     std::uint64_t latest_alert = 0;
     /// How many of that alert's metered sums the inquiry has been offered.
     std::size_t sums_taken = 0;
     /// By the meters.
-    act::RateCurve rates;
+    RateCurve rates;
     /// When both its alert and its traffic were found to be over.
     std::optional<Time> closed;
     /// Empty until the prefix or the sum is known.
-    std::optional<act::Inquiry> inquiry;
-    std::set<ingest::Prefix> convicted;
+    std::optional<Inquiry> inquiry;
+    std::set<Prefix> convicted;
     /// When it was last looked at, and how long the wait for the next look is.
     Time looked;
     Duration interval{};
@@ -92,27 +92,27 @@ class AttackTracker {
   /// Gives the feed what has come, and sends its wishes.
   void serve_feed(Time now);
   void refresh();
-  void take_sums(Case& attack, const detect::MeteredSums& sums);
-  [[nodiscard]] std::shared_ptr<const act::Findings> findings_of(const Case& attack) const;
-  void weigh(Case& attack, act::Conviction& flood);
+  void take_sums(Case& attack, const MeteredSums& sums);
+  [[nodiscard]] std::shared_ptr<const Findings> findings_of(const Case& attack) const;
+  void weigh(Case& attack, Conviction& flood);
   void follow_configuration();
-  [[nodiscard]] act::BanRules ban_rules() const;
+  [[nodiscard]] BanRules ban_rules() const;
   /// Null unless the alert is on a target that still has its limit.
-  [[nodiscard]] const act::TargetRule* rule_of_target(const detect::Alert& alert) const;
+  [[nodiscard]] const TargetPolicy* rule_of_target(const Alert& alert) const;
   void apply_terms(Case& attack);
   void schedule(Case& attack, Time due);
   void close(Case& attack, Time now);
-  void take(const detect::Alert& alert);
+  void take(const Alert& alert);
   /// The case of an alert that has just started: a new one, or that of a flood which has outlasted its last alert.
-  Case& open(const detect::Alert& alert);
+  Case& open(const Alert& alert);
   void study(std::span<const std::uint64_t> serials);
   /// Closes the cases whose alerts have ended and that the looks do not get to, so that they cannot pile up.
   void shed(Time now);
-  void conclude(Case& attack, const act::Inquiry::Look& look);
-  [[nodiscard]] bool is_of_other_limit(const ingest::Prefix& prefix, const detect::Alert& alert) const;
+  void conclude(Case& attack, const Inquiry::Look& look);
+  [[nodiscard]] bool is_of_other_limit(const Prefix& prefix, const Alert& alert) const;
   /// Of those that the meters say they have heard, all that the looks at the cases have too.
-  [[nodiscard]] std::optional<detect::Heard> within_looks(std::optional<detect::Heard> heard) const;
-  void enter_floods(Case& attack, std::span<const act::Conviction> convictions);
+  [[nodiscard]] std::optional<Heard> within_looks(std::optional<Heard> heard) const;
+  void enter_floods(Case& attack, std::span<const Conviction> convictions);
   void enter_host(Case& attack, Time now);
   void enter_sum(Case& attack, Time now);
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
@@ -122,15 +122,15 @@ class AttackTracker {
   void tidy(Time now);
   [[nodiscard]] std::string backlog_problem(Time now);
 
-  [[nodiscard]] Duration travel() const { return act::kTripsOfPackets * round_trip_; }
+  [[nodiscard]] Duration travel() const { return kTripsOfPackets * round_trip_; }
 
   Host host_;
   /// A node takes other paths only at a restart.
   Duration round_trip_ = host_.samples.peers.longest_round_trip();
-  act::Actions* actions_;
+  Actions* actions_;
   HistoryKeeper* keeper_;
   Time started_ = Clock::now();
-  act::PastRules past_rules_{started_};
+  PastRules past_rules_{started_};
   // The thread's own.
   std::shared_ptr<const Configuration> configuration_;
   SampleFeed feed_;
@@ -139,7 +139,7 @@ class AttackTracker {
   Recorder recorder_;
   ActionNotes action_notes_;
   /// What the actions have yet to be told.
-  act::Sightings sightings_;
+  Sightings sightings_;
   /// By serial, and the serials by the ids of their latest alerts.
   std::map<std::uint64_t, Case> cases_;
   std::map<std::uint64_t, std::uint64_t> serials_;
@@ -153,7 +153,7 @@ class AttackTracker {
   std::uint64_t unstudied_ = 0;
   Time last_unstudied_;
 
-  AlertMail<detect::Alert> mail_;
+  AlertMail<Alert> mail_;
   /// Attacks that got no look since the last tidy().
   std::atomic<std::uint64_t> passed_over_ = 0;
   std::atomic<bool> stopping_ = false;
@@ -166,4 +166,4 @@ class AttackTracker {
   std::thread thread_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -13,7 +13,7 @@
 #include "detector/http/unparsed_answer.hpp"
 #include "protocol/fast/signal/messages.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -36,7 +36,7 @@ const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
 const char* amending(bool ban) { return ban ? "suspended" : "exempt"; }
 
 /// Takes its fields out of `body`. Only a node, which passes an order on, may say who gave that.
-void read_author(const Request& request, Json& body, act::Author& author) {
+void read_author(const Request& request, Json& body, Author& author) {
   author.name = request.caller;
   if (request.caller == kKeyHolder && body.contains("by") && body["by"].is_string()) {
     author.name = body["by"];
@@ -46,18 +46,17 @@ void read_author(const Request& request, Json& body, act::Author& author) {
     author.reason = body["reason"];
     body.erase("reason");
   }
-  if (author.reason.size() > act::kLongestReason || std::ranges::any_of(author.reason, absl::ascii_iscntrl)) {
-    throw HttpError(http_status::kMalformed,
-                    fmt::format("a reason is one line of up to {} bytes", act::kLongestReason));
+  if (author.reason.size() > kLongestReason || std::ranges::any_of(author.reason, absl::ascii_iscntrl)) {
+    throw HttpError(http_status::kMalformed, fmt::format("a reason is one line of up to {} bytes", kLongestReason));
   }
 }
 
 /// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request", "reason" and "for_ms", and
 /// a ban of a prefix "response".
-act::Command command_in(const Request& request, bool ban) {
+Command command_in(const Request& request, bool ban) {
   request.allow_only({});
-  Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
-  act::Command command{.ban = ban, .request = new_request_id()};
+  Json body = parse_json_or_null<Json>(request.body, kMostValuesInOrder);
+  Command command{.ban = ban, .request = new_request_id()};
   if (body.contains("request") && body["request"].is_string()) {
     command.request = body["request"];
     body.erase("request");
@@ -76,7 +75,7 @@ act::Command command_in(const Request& request, bool ban) {
     body.erase("response");
   }
   if ((bans_prefix || !ban) && body.contains("for_ms")) {
-    constexpr std::uint64_t kMostMs = act::kLongestOrder / milliseconds(1);
+    constexpr std::uint64_t kMostMs = kLongestOrder / milliseconds(1);
     const unsigned least_ms = ban ? 1 : 0;
     if (const Json& ms = body["for_ms"]; !ms.is_number_unsigned() || ms < least_ms || ms > kMostMs) {
       throw HttpError(http_status::kMalformed,
@@ -94,38 +93,38 @@ act::Command command_in(const Request& request, bool ban) {
   return command;
 }
 
-Json subject_of(const act::Command& command) {
+Json subject_of(const Command& command) {
   return command.prefix ? Json{{"prefix", command.prefix->to_string()}} : Json{{all_of(command.ban), true}};
 }
 
-Response carry_out(const Actor& at, const act::Command& command) {
+HttpResponse carry_out(const Actor& at, const Command& command) {
   // In the order of CommandResult::Outcome.
   constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
                                  http_status::kUnavailable, http_status::kTimedOut};
   const auto [outcome, cause, exempt_until, announced, lacking] = at.actions->carry_out(command);
   log(at.name, fmt::format("{} of {} by {}, reason {:?}: {}", command.ban ? "ban" : "unban",
                            command.prefix ? command.prefix->to_string() : all_of(command.ban), command.author.name,
-                           command.author.reason, outcome == act::CommandResult::Outcome::kDone ? "done" : cause));
+                           command.author.reason, outcome == CommandResult::Outcome::kDone ? "done" : cause));
   Json answer = subject_of(command);
   answer["banned"] = command.ban;
   if (!command.ban) {
-    answer["exempt_until"] = exempt_until ? Json(act::wall_time(*exempt_until)) : Json();
+    answer["exempt_until"] = exempt_until ? Json(wall_time(*exempt_until)) : Json();
   }
-  for (const ingest::Prefix& prefix : announced) {
+  for (const Prefix& prefix : announced) {
     answer["announced"].push_back(prefix.to_string());
   }
   if (!lacking.empty()) {
     answer.update({{"error", cause}, {"in_force", true}, {"lacking", lacking}});
-    return Response::json(answer, http_status::kTimedOut);
+    return HttpResponse::json(answer, http_status::kTimedOut);
   }
   if (!cause.empty()) {
     answer["warning"] = cause;
   }
-  return outcome == act::CommandResult::Outcome::kDone ? Response::json(answer)
-                                                       : Response::error(kStatuses.at(raw(outcome)), cause);
+  return outcome == CommandResult::Outcome::kDone ? HttpResponse::json(answer)
+                                                  : HttpResponse::error(kStatuses.at(raw(outcome)), cause);
 }
 
-Response exchange(const Actor& at, const Request& request) try {
+HttpResponse exchange(const Actor& at, const Request& request) try {
   if (std::optional<std::string> answer = at.actions->exchange(request.body)) {
     return {http_status::kOk, std::move(*answer), kUnparsedType};
   }
@@ -134,35 +133,35 @@ Response exchange(const Actor& at, const Request& request) try {
   throw HttpError(http_status::kMalformed, error.what());
 }
 
-Response list_bans(const act::Actions& actions) {
+HttpResponse list_bans(const Actions& actions) {
   const auto bans = actions.list();
   if (!bans) {
     throw HttpError(http_status::kUnavailable, "it is no actor, or has yet to hear from the others");
   }
-  return Response::json(act::bans_json(*bans));
+  return HttpResponse::json(bans_json(*bans));
 }
 
-Response list_findings(const AttackTracker& tracker, const Request& request) try {
+HttpResponse list_findings(const AttackTracker& tracker, const Request& request) try {
   const CommonTime common = tracker.common_time();
   Json list = Json::array();
   for (const auto& [subject, era, raised, last_over] :
-       act::parse_json<Json>(request.body).get<std::vector<std::array<std::uint64_t, 4>>>()) {
+       parse_json<Json>(request.body).get<std::vector<std::array<std::uint64_t, 4>>>()) {
     const auto time_of = [&, id = era](std::uint64_t time_us) {
       return Moment{static_cast<std::uint32_t>(id), time_us}.local(common).value_or(Time{});
     };
     const auto [findings, is_partial] =
         tracker.recorder().described(Subject{subject}, time_of(raised), time_of(last_over));
-    list.push_back(findings->victims.empty() ? Json::object() : act::findings_json(*findings));
+    list.push_back(findings->victims.empty() ? Json::object() : findings_json(*findings));
     if (is_partial) {
       list.back()[kPartial] = true;
     }
   }
-  return Response::json({{"findings", std::move(list)}});
+  return HttpResponse::json({{"findings", std::move(list)}});
 } catch (const Json::exception& error) {
   throw HttpError(http_status::kMalformed, error.what());
 }
 
-Response relay(const Answer& answer) { return Response::json(answer.body, answer.status); }
+HttpResponse relay(const HttpAnswer& answer) { return HttpResponse::json(answer.body, answer.status); }
 
 }  // namespace
 
@@ -171,9 +170,9 @@ std::string new_request_id() {
   return fmt::format("{:016x}", std::uniform_int_distribution<std::uint64_t>()(random));
 }
 
-act::Actions::Call call_to_actors(Peers peers) {
+Actions::Call call_to_actors(HttpPeers peers) {
   return [peers = std::move(peers)](std::uint16_t replica, const std::string& text) {
-    const Answer answer =
+    const HttpAnswer answer =
         peers.ask({Role::kReplica, replica}, {.path = "/v1/peer/board", .method = Method::kPost, .body = text});
     return answer.ok() ? std::optional(answer.body.value(kUnparsedField, "")) : std::nullopt;
   };
@@ -187,11 +186,11 @@ std::vector<NodeName> AttacksApi::all_actors() const {
   return nearest_first(std::move(names), peers_.roster->get()->cluster, peers_.self);
 }
 
-Answer AttacksApi::ask_actors(const Call& call) const {
+HttpAnswer AttacksApi::ask_actors(const Call& call) const {
   std::string cause = "the cluster has none";
   std::string lost;
-  std::optional<Answer> stale;
-  const Time deadline = Clock::now() + kSettlingLimit + (act::kTripsInTravel * peers_.longest_round_trip());
+  std::optional<HttpAnswer> stale;
+  const Time deadline = Clock::now() + kSettlingLimit + (kTripsInTravel * peers_.longest_round_trip());
   for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
     may_settle = false;
     // One that is silent may only be cut off from the switches, which actors do not need.
@@ -200,7 +199,7 @@ Answer AttacksApi::ask_actors(const Call& call) const {
       return std::ranges::count(heard, name.id, &NodeName::id) == 0;
     });
     for (const NodeName actor : names) {
-      Answer answer = peers_.ask(actor, call);
+      HttpAnswer answer = peers_.ask(actor, call);
       if (answer.ok() && !answer.body.value("fresh", true)) {
         stale = std::move(answer);
         continue;
@@ -222,7 +221,7 @@ Answer AttacksApi::ask_actors(const Call& call) const {
   throw HttpError(http_status::kUnavailable, "no actor can answer; " + cause);
 }
 
-std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts, const CommonTime& common) const {
+std::vector<Json> AttacksApi::findings(std::span<const Alert> alerts, const CommonTime& common) const {
   std::vector<Json> found(alerts.size(), Json::object());
   const Duration round_trip = peers_.longest_round_trip();
   std::vector<NodeName> asked = actors();
@@ -242,7 +241,7 @@ std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts, co
     if (places.empty()) {
       break;
     }
-    Answer answer = peers_.ask(
+    HttpAnswer answer = peers_.ask(
         actor,
         {.path = "/v1/peer/findings", .method = Method::kPost, .body = to_text(body), .timeout = kFindingsTimeout});
     for (std::size_t i = 0; answer.ok() && i < places.size(); ++i) {
@@ -255,16 +254,16 @@ std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts, co
   return found;
 }
 
-void AttacksApi::add_to(Routes& routes) const {
+void AttacksApi::add_to(HttpRoutes& routes) const {
   add_history_routes(routes, peers_, configuration_);
   routes["/v1/bans"].handle = [this](const Request& request) {
     request.allow_only({});
-    return relay(ask_actors({.path = "/v1/peer/bans", .timeout = kListTimeout, .trips = act::kTripsInList}));
+    return relay(ask_actors({.path = "/v1/peer/bans", .timeout = kListTimeout, .trips = kTripsInList}));
   };
   for (const std::string verb : {"ban", "unban"}) {
     routes["/v1/" + verb] = {
         Method::kPost, [this, verb](const Request& request) {
-          const act::Command command = command_in(request, verb == "ban");
+          const Command command = command_in(request, verb == "ban");
           Json body = subject_of(command);
           body.update({{"request", command.request}, {"by", command.author.name}, {"reason", command.author.reason}});
           if (command.lasts) {
@@ -280,13 +279,13 @@ void AttacksApi::add_to(Routes& routes) const {
                                    .method = Method::kPost,
                                    .body = to_text(body),
                                    .timeout = kOrderTimeout,
-                                   .trips = act::kTripsInOrder}));
+                                   .trips = kTripsInOrder}));
         }};
   }
 }
 
-void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
-  const auto add = [&](const std::string& name, Method method, Response (*handle)(const Actor&, const Request&)) {
+void add_actor_routes(HttpRoutes& routes, const std::function<Actor()>& actor) {
+  const auto add = [&](const std::string& name, Method method, HttpResponse (*handle)(const Actor&, const Request&)) {
     routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
   };
   add("ban", Method::kPost,
@@ -301,4 +300,4 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
       [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

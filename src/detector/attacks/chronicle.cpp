@@ -8,16 +8,12 @@
 
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-using act::Load;
-using act::Span;
-using ingest::Address;
-using ingest::Sample;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
-using Kind = Record::Kind;
+using Kind = AttackRecord::Kind;
 using Seconds = std::chrono::duration<double>;
 
 /// The meters raise a flag within this time of its flood's last traffic.
@@ -59,7 +55,7 @@ Extent extent_of(const Flood& flood) {
 }
 
 /// In seconds at the limit: the traffic of the highest steps that together are as long as kLostSamples.
-double most_lost(const act::RateCurve& rates, const detect::Rate& limit) {
+double most_lost(const RateCurve& rates, const Rate& limit) {
   std::vector<double> loads;
   std::ranges::transform(rates.steps(), std::back_inserter(loads),
                          [&](const Span& step) { return step.load.seconds_at(limit); });
@@ -70,14 +66,14 @@ double most_lost(const act::RateCurve& rates, const detect::Rate& limit) {
 
 /// The flood in what the meters have counted beyond all that was sampled, which was published or passed an ingress that
 /// is missing. The two date the same traffic a little differently, so only their totals tell whether there is more.
-std::optional<Flood> flood_beyond(const Course& sampled, const act::RateCurve& metered, const detect::Alert& alert,
-                                  const act::Allowance& allowance) {
-  const detect::Rate& limit = allowance.limit;
-  const Load counted = metered.total();
-  const Load seen = sampled.rates.total().moved_by(kDeviationsOfMismatch);
-  const Load surplus = Load::exactly(counted.packets.sum - ((1 + kMismatch) * seen.packets.sum),
-                                     counted.bits.sum - ((1 + kMismatch) * seen.bits.sum));
-  act::RateCurve rates = metered;
+std::optional<Flood> flood_beyond(const Course& sampled, const RateCurve& metered, const Alert& alert,
+                                  const Allowance& allowance) {
+  const Rate& limit = allowance.limit;
+  const SampledLoad counted = metered.total();
+  const SampledLoad seen = sampled.rates.total().moved_by(kDeviationsOfMismatch);
+  const SampledLoad surplus = SampledLoad::exactly(counted.packets.sum - ((1 + kMismatch) * seen.packets.sum),
+                                                   counted.bits.sum - ((1 + kMismatch) * seen.bits.sum));
+  RateCurve rates = metered;
   rates.subtract(sampled.rates);
   const std::optional<Span> over = rates.flood(limit);
   if (!over || surplus.packets.sum <= 0 || surplus.seconds_at(limit) <= Seconds(allowance.period).count() ||
@@ -123,23 +119,23 @@ std::vector<Chronicle::Part> Chronicle::Flag::own(std::vector<Part> parts) const
 }
 
 void Chronicle::Flag::describe(std::span<const Sample> packets, std::span<const Part> parts,
-                               const act::UsualTraffic& usual) {
+                               const UsualTraffic& usual) {
   const bool has_victims = std::ranges::any_of(parts, [](const Part& part) { return part.victim.has_value(); });
   std::set<Address> named;
   for (const auto& [flood, victim] : parts) {
     if (victim) {
       named.insert(*victim);
     } else if (has_victims && !flood->packets.empty()) {
-      if (const act::Victim busiest = act::describe(in_order(flood->packets), flood->limit).victims.at(0);
+      if (const Victim busiest = detector::describe(in_order(flood->packets), flood->limit).victims.at(0);
           busiest.share >= kShareOfBurst) {
         named.insert(busiest.address);
       }
     }
   }
-  findings = std::make_shared<const act::Findings>(act::describe(packets, limit, named, usual));
+  findings = std::make_shared<const Findings>(detector::describe(packets, limit, named, usual));
 }
 
-Chronicle::Chronicle(const std::optional<ingest::Prefix>& tracked, act::Terms terms, const detect::Alert& first)
+Chronicle::Chronicle(const std::optional<Prefix>& tracked, Terms terms, const Alert& first)
     : tracked_(tracked),
       terms_(std::move(terms)),
       opened_(first.started),
@@ -147,7 +143,7 @@ Chronicle::Chronicle(const std::optional<ingest::Prefix>& tracked, act::Terms te
   flag(first);
 }
 
-void Chronicle::set_terms(const std::optional<ingest::Prefix>& tracked, act::Terms terms) {
+void Chronicle::set_terms(const std::optional<Prefix>& tracked, Terms terms) {
   tracked_ = tracked;
   terms_ = std::move(terms);
   for (Host& host : std::views::values(hosts_)) {
@@ -155,7 +151,7 @@ void Chronicle::set_terms(const std::optional<ingest::Prefix>& tracked, act::Ter
   }
 }
 
-void Chronicle::flag(const detect::Alert& alert) {
+void Chronicle::flag(const Alert& alert) {
   auto flag = std::ranges::find(flags_, alert.id, [](const Flag& it) { return it.alert.id; });
   if (flag == flags_.end()) {
     flag = flags_.insert(flag, {alert, ++numbers_, alert.rule, alert.limit, {}, raised_at(alert), raised_at(alert)});
@@ -187,7 +183,7 @@ Chronicle::Step& Chronicle::step_at(Time time) {
 }
 
 // A backlog takes its place by the time at which it passed, unless its ingress had already spoken for that time.
-void Chronicle::hear(const act::SampledTraffic& sampled, Time from) {
+void Chronicle::hear(const SampledTraffic& sampled, Time from) {
   const auto step_for = [&](const std::optional<Address>& address, Time passed) {
     const Time time = std::max(passed, from + Duration(1));
     // An ingress may have had another prefix under this key.
@@ -202,7 +198,7 @@ void Chronicle::hear(const act::SampledTraffic& sampled, Time from) {
   for (const auto& [address, span, delay] : sampled.shares) {
     const Span passed{span.begin, span.end - delay, span.load};
     if (Step* const step = step_for(address, passed.end)) {
-      step->shares.emplace_back(address, Passage{passed, span.end, sampled.ingress, lag_of(passed)});
+      step->shares.emplace_back(address, Sighting{passed, span.end, sampled.ingress, lag_of(passed)});
     }
   }
   for (const Sample& packet : sampled.samples) {
@@ -404,18 +400,18 @@ std::vector<Sample> Chronicle::first_packets(const Flag& flag, Time after) {
     std::ranges::copy(std::views::values(step.packets), std::back_inserter(packets));
   }
   std::erase_if(packets, [&](const Sample& packet) {
-    const Time passed = act::is_flow(packet) ? packet.time : packet.time - packet.delay;
+    const Time passed = is_flow(packet) ? packet.time : packet.time - packet.delay;
     return passed <= std::max(after, raised_at(flag.alert) - std::max(terms_.window, kLookBack)) ||
            (!flag.alert.active() && passed > flag.last_over + kFlagLags);
   });
   packets = in_order(std::move(packets));
-  packets = act::with_flows_cut(packets, flag.limit).value_or(packets);
+  packets = with_flows_cut(packets, flag.limit).value_or(packets);
   const Seconds least = std::min(kLeastFlood, terms_.window * 4 / 5);
   // Steady traffic just under the limit would join a burst's stretch and outweigh it, so the limit itself comes first.
   for (const double times : {kUpToLimit, 1.0}) {
     const std::span<const Sample> flood =
-        act::flood_in(packets, {times * flag.limit.bits_per_s, times * flag.limit.packets_per_s});
-    if (!flood.empty() && act::span_of(flood).load.seconds_at(flag.limit) >= least.count()) {
+        flood_in(packets, {times * flag.limit.bits_per_s, times * flag.limit.packets_per_s});
+    if (!flood.empty() && span_of(flood).load.seconds_at(flag.limit) >= least.count()) {
       return {flood.begin(), flood.end()};
     }
   }
@@ -427,7 +423,7 @@ bool Chronicle::is_news(std::uint64_t number, const Told& told, bool has_changed
   return std::exchange(place->second, told) != told || is_new || has_changed;
 }
 
-void Chronicle::tell_flag(Flag& flag, bool all, std::vector<Record>& news) {
+void Chronicle::tell_flag(Flag& flag, bool all, std::vector<AttackRecord>& news) {
   const std::vector<Part> parts = flag.own(all_parts());
   std::vector<Part> wholes;
   std::ranges::transform(whole_.floods(), std::back_inserter(wholes), [](const Flood& it) { return Part{&it}; });
@@ -437,7 +433,7 @@ void Chronicle::tell_flag(Flag& flag, bool all, std::vector<Record>& news) {
   const bool is_active = !is_over_ && (flag.alert.active() || taken_ <= flag.last_over + (2 * doubt()));
   const bool has_changed = flag.has_changed || std::ranges::any_of(wholes, &Flood::has_changed, &Part::flood);
   const bool has_new_part = std::ranges::any_of(parts, [](const Part& part) { return part.flood->number == 0; });
-  Record record{{flag.began, flag.last_over, flag.last_over}, Kind::kAlert, flag.number, flag.number};
+  AttackRecord record{{flag.began, flag.last_over, flag.last_over}, Kind::kAlert, flag.number, flag.number};
   std::vector<Sample> first = std::exchange(flag.first_packets, {});
   record.packets = wholes.empty() ? std::move(first) : std::vector<Sample>();
   if (!is_news(flag.number, {is_active, flag.is_explained, !wholes.empty()},
@@ -453,7 +449,7 @@ void Chronicle::tell_flag(Flag& flag, bool all, std::vector<Record>& news) {
   }
   record.packets = in_order(std::move(record.packets));
   if (!record.packets.empty()) {
-    flag.describe(record.packets, parts, wholes.empty() ? act::UsualTraffic{} : wholes.front().flood->usual);
+    flag.describe(record.packets, parts, wholes.empty() ? UsualTraffic{} : wholes.front().flood->usual);
   }
   record.is_explained = flag.is_explained;
   record.alert = flag.alert;
@@ -472,7 +468,8 @@ void Chronicle::tell_flag(Flag& flag, bool all, std::vector<Record>& news) {
   news.push_back(std::move(record));
 }
 
-void Chronicle::tell_flood(Flood& flood, const std::optional<Address>& victim, bool all, std::vector<Record>& news) {
+void Chronicle::tell_flood(Flood& flood, const std::optional<Address>& victim, bool all,
+                           std::vector<AttackRecord>& news) {
   const Flag& flag = flag_of(flood);
   const Kind kind = victim ? Kind::kVictim : Kind::kRest;
   const bool is_active = this->is_active(flood, kind);
@@ -485,23 +482,23 @@ void Chronicle::tell_flood(Flood& flood, const std::optional<Address>& victim, b
     return;
   }
   flood.has_changed = false;
-  Record& record = news.emplace_back(
-      Record{extent_of(flood), kind, flood.number, flag.number, victim, false, flag.alert, flood.course.rates});
+  AttackRecord& record = news.emplace_back(
+      AttackRecord{extent_of(flood), kind, flood.number, flag.number, victim, false, flag.alert, flood.course.rates});
   record.packets = in_order(flood.packets);
   if (!record.packets.empty()) {
-    const act::UsualTraffic usual = victim ? act::UsualTraffic{} : flood.usual;
-    record.findings = std::make_shared<const act::Findings>(act::describe(record.packets, flood.limit, {}, usual));
+    const UsualTraffic usual = victim ? UsualTraffic{} : flood.usual;
+    record.findings = std::make_shared<const Findings>(detector::describe(record.packets, flood.limit, {}, usual));
   } else if (victim) {
-    record.findings = std::make_shared<const act::Findings>(act::Findings{{{*victim, 1}}});
+    record.findings = std::make_shared<const Findings>(Findings{{{*victim, 1}}});
   }
   // Where an exporter may hold its samples, their spans flatten a flood that their arrivals show whole.
   const bool is_held = flood.wait > kStep && !record.packets.empty();
-  const auto by_arrivals = is_held ? act::rate_of(record.packets, Time::max()) : std::nullopt;
-  detect::Alert& alert = record.alert;
+  const auto by_arrivals = is_held ? rate_of(record.packets, Time::max()) : std::nullopt;
+  Alert& alert = record.alert;
   alert.rule = flood.rule;
   alert.limit = flood.limit;
   alert.rate = flood.rate;
-  alert.peak = highest(flood.best_peak(), by_arrivals.value_or(detect::Rate{}));
+  alert.peak = highest(flood.best_peak(), by_arrivals.value_or(Rate{}));
   alert.ingresses = flood.course.ingresses.shares();
   alert.ended = is_active ? std::nullopt : std::optional(flood.resumes_by);
   record.missing = missing_in(record);
@@ -537,8 +534,8 @@ std::vector<std::uint16_t> Chronicle::missing_in(const Extent& extent) const {
   return missing;
 }
 
-std::vector<Record> Chronicle::take_news(bool all) {
-  std::vector<Record> news;
+std::vector<AttackRecord> Chronicle::take_news(bool all) {
+  std::vector<AttackRecord> news;
   if (all || flags_.back().findings->victims.empty()) {
     find_first_packets(false);
   }
@@ -588,4 +585,4 @@ void Chronicle::forget() {
   forget(whole_);
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

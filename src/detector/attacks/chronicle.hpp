@@ -14,19 +14,19 @@
 #include "detector/attacks/flood_finder.hpp"
 #include "detector/proof/inquiry.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// For so long a record waits for an ingress, and then says that it is missing.
 inline constexpr Duration kPatience = std::chrono::seconds(10);
 
 /// When the traffic that raised the alert passed. That is well before its start at a node that stood still.
-inline Time raised_at(const detect::Alert& alert) { return alert.started - alert.age.value_or(Duration()); }
+inline Time raised_at(const Alert& alert) { return alert.started - alert.age.value_or(Duration()); }
 
 /// How well a flood explains an alert that was raised at one time and last over its limit at another: 2 if their times
 /// overlap, 1 if the flood was only reported then, as flows are, and else 0.
 int fit_of(const Extent& flood, Time raised, Time last_over);
 
-struct Record : Extent {
+struct AttackRecord : Extent {
   /// The flood on one address, the flood in all other traffic, and what only the meters tell of an alert.
   enum class Kind : std::uint8_t { kVictim, kRest, kAlert };
 
@@ -34,15 +34,15 @@ struct Record : Extent {
   /// It is the same in each version of the record. The second is that of its alert's record.
   std::uint64_t number = 0;
   std::uint64_t alert_number = 0;
-  std::optional<ingest::Address> victim;
+  std::optional<Address> victim;
   /// Other records say all that this one does.
   bool is_explained = false;
   /// Its alert, with its own rule, limit, rates and ingresses. It ends when no more traffic can be a part of it.
-  detect::Alert alert;
-  act::RateCurve rates;
-  std::shared_ptr<const act::Findings> findings = std::make_shared<const act::Findings>();
+  Alert alert;
+  RateCurve rates;
+  std::shared_ptr<const Findings> findings = std::make_shared<const Findings>();
   /// In order of time. Empty if there are no new ones.
-  std::vector<ingest::Sample> packets;
+  std::vector<Sample> packets;
   /// The ingresses whose samples of some of its time did not come.
   std::vector<std::uint16_t> missing;
 };
@@ -52,21 +52,21 @@ struct Record : Extent {
 class Chronicle {
  public:
   /// `tracked` is empty for a group's sum.
-  Chronicle(const std::optional<ingest::Prefix>& tracked, act::Terms terms, const detect::Alert& first);
+  Chronicle(const std::optional<Prefix>& tracked, Terms terms, const Alert& first);
 
-  [[nodiscard]] const std::optional<ingest::Prefix>& tracked() const { return tracked_; }
+  [[nodiscard]] const std::optional<Prefix>& tracked() const { return tracked_; }
   [[nodiscard]] Time opened() const { return opened_; }
-  [[nodiscard]] const detect::Alert& latest_alert() const { return flags_.back().alert; }
-  void set_terms(const std::optional<ingest::Prefix>& tracked, act::Terms terms);
+  [[nodiscard]] const Alert& latest_alert() const { return flags_.back().alert; }
+  void set_terms(const std::optional<Prefix>& tracked, Terms terms);
   /// The most packets to keep of a flood. All else that it keeps is in proportion.
   void set_room(std::size_t room) { room_ = room; }
 
   /// This node's alert has started, changed or ended.
-  void flag(const detect::Alert& alert);
+  void flag(const Alert& alert);
   /// What the meters have counted during the latest alert.
-  void count(const act::Span& sum);
+  void count(const Span& sum);
   /// The ingress had said that it had nothing more from before `from`.
-  void hear(const act::SampledTraffic& sampled, Time from);
+  void hear(const SampledTraffic& sampled, Time from);
   /// Its samples between these times are lost.
   void miss(std::uint16_t ingress, Time from, Time to);
 
@@ -79,39 +79,39 @@ class Chronicle {
   void advance(std::span<const Heard> ingresses, Time now);
   [[nodiscard]] bool is_over() const { return is_over_; }
   /// The records that have begun or ended since the last call, and if `all`, the others that have changed.
-  std::vector<Record> take_news(bool all);
+  std::vector<AttackRecord> take_news(bool all);
   /// Makes all records count as changed.
   void touch();
 
  private:
   struct Step {
-    std::vector<std::pair<std::optional<ingest::Address>, Passage>> shares;
-    std::vector<std::pair<std::uint16_t, ingest::Sample>> packets;
-    std::vector<act::Span> sums;
+    std::vector<std::pair<std::optional<Address>, Sighting>> shares;
+    std::vector<std::pair<std::uint16_t, Sample>> packets;
+    std::vector<Span> sums;
     /// The meters may have more than its shares do.
     bool has_gap = false;
   };
   struct Host {
     FloodFinder finder;
-    std::optional<act::Allowance> allowance;
+    std::optional<Allowance> allowance;
   };
   struct Part {
     const Flood* flood = nullptr;
-    std::optional<ingest::Address> victim;
+    std::optional<Address> victim;
   };
   struct Flag {
-    detect::Alert alert;
+    Alert alert;
     std::uint64_t number = 0;
     /// The last limit that its traffic passed.
     std::string rule;
-    detect::Rate limit;
-    act::RateCurve metered;
+    Rate limit;
+    RateCurve metered;
     Time began;
     Time last_over;
-    std::shared_ptr<const act::Findings> findings = std::make_shared<const act::Findings>();
+    std::shared_ptr<const Findings> findings = std::make_shared<const Findings>();
     /// The stretch around its start that is furthest over the limit, until that has been told. It names the victims
     /// before any step can, and those of a burst that is too short for a flood.
-    std::vector<ingest::Sample> first_packets;
+    std::vector<Sample> first_packets;
     bool has_final_packets = false;
     bool is_explained = false;
     bool has_changed = true;
@@ -122,7 +122,7 @@ class Chronicle {
     /// Those that explain it best.
     [[nodiscard]] std::vector<Part> own(std::vector<Part> parts) const;
     /// Renews its findings from these packets.
-    void describe(std::span<const ingest::Sample> packets, std::span<const Part> parts, const act::UsualTraffic& usual);
+    void describe(std::span<const Sample> packets, std::span<const Part> parts, const UsualTraffic& usual);
   };
   /// What was last told of a record.
   struct Told {
@@ -133,34 +133,34 @@ class Chronicle {
   };
 
   /// If the subject is one address. The second is that address once its samples have proved a flood.
-  [[nodiscard]] std::optional<ingest::Address> only_address() const;
-  [[nodiscard]] std::optional<ingest::Address> only_victim() const;
+  [[nodiscard]] std::optional<Address> only_address() const;
+  [[nodiscard]] std::optional<Address> only_victim() const;
   Step& step_at(Time time);
   void take(Step step);
   void judge();
   void make_room();
   [[nodiscard]] Yardstick yardstick() const;
-  Yardstick yardstick_of(const ingest::Address& address, Host& host) const;
+  Yardstick yardstick_of(const Address& address, Host& host) const;
   /// Traffic waits this long for a proof of its address, before it is judged with the rest.
   [[nodiscard]] Duration doubt() const;
-  [[nodiscard]] bool is_active(const Flood& flood, Record::Kind kind) const;
+  [[nodiscard]] bool is_active(const Flood& flood, AttackRecord::Kind kind) const;
   [[nodiscard]] const Flag& flag_of(const Extent& flood) const;
   /// The floods of the victims and of the rest, with each one's victim.
   [[nodiscard]] std::vector<Part> all_parts() const;
   /// Finds the first packets of each flag whose first steps have not all been taken yet, or with `only_final`, of each
   /// for which they just have.
   void find_first_packets(bool only_final);
-  std::vector<ingest::Sample> first_packets(const Flag& flag, Time after);
+  std::vector<Sample> first_packets(const Flag& flag, Time after);
   /// Whether the record is to be told of now, which it then counts as.
   bool is_news(std::uint64_t number, const Told& told, bool has_changed);
-  void tell_flag(Flag& flag, bool all, std::vector<Record>& news);
-  void tell_flood(Flood& flood, const std::optional<ingest::Address>& victim, bool all, std::vector<Record>& news);
+  void tell_flag(Flag& flag, bool all, std::vector<AttackRecord>& news);
+  void tell_flood(Flood& flood, const std::optional<Address>& victim, bool all, std::vector<AttackRecord>& news);
   void compare_counts();
   [[nodiscard]] std::vector<std::uint16_t> missing_in(const Extent& extent) const;
   void forget();
 
-  std::optional<ingest::Prefix> tracked_;
-  act::Terms terms_;
+  std::optional<Prefix> tracked_;
+  Terms terms_;
   std::size_t room_ = 2048;
   Time opened_;
   Time proves_from_;
@@ -175,12 +175,12 @@ class Chronicle {
   std::map<std::uint16_t, std::vector<std::pair<Time, Time>>> missing_;
 
   FloodFinder whole_;
-  std::map<ingest::Address, Host> hosts_;
+  std::map<Address, Host> hosts_;
   /// The traffic of addresses that are not followed waits here, like that of the others, on its way to the rest.
   FloodFinder unlisted_;
   FloodFinder rest_;
   /// What the meters have counted, and what was sampled, since the samples last had a gap.
-  act::RateCurve metered_;
+  RateCurve metered_;
   Course sampled_;
   /// The flood in their difference.
   std::optional<Flood> counts_;
@@ -190,4 +190,4 @@ class Chronicle {
   bool is_over_ = false;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,12 +5,9 @@
 #include <ranges>
 #include <utility>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-using act::Load;
-using act::Span;
-using ingest::Sample;
 using std::chrono::milliseconds;
 using Seconds = std::chrono::duration<double>;
 
@@ -38,7 +35,7 @@ Duration in_time(double length_s) {
 }
 
 /// How far this traffic may fall behind the limit by chance, in seconds. Even exact counts come in whole packets.
-double chance_in(const Load& load, const detect::Rate& limit) {
+double chance_in(const SampledLoad& load, const Rate& limit) {
   return kSamplesBehind * std::max(load.weight(limit), load.seconds_at(limit) / std::max(load.packets.sum, 1.0));
 }
 
@@ -51,23 +48,22 @@ Span part_of(const Span& span, Time from, Time to) {
 
 /// A flow's packets took all of its span. Any other packet is dated by the last moment at which it can have passed.
 Span passage_of_packet(const Sample& packet) {
-  const Span span = act::passage_of(packet);
-  return {act::is_dated_flow(packet) ? std::min(span.begin, span.end - kGrain) : span.end - kGrain, span.end,
-          span.load};
+  const Span span = passage_of(packet);
+  return {is_dated_flow(packet) ? std::min(span.begin, span.end - kGrain) : span.end - kGrain, span.end, span.load};
 }
 
 /// How long an exporter may have held the usual packet.
 Duration usual_wait(std::span<const Sample> packets) {
   std::vector<Sample> held(packets.begin(), packets.end());
   for (Sample& packet : held) {
-    packet.since = act::is_flow(packet) ? packet.time : packet.since;
+    packet.since = is_flow(packet) ? packet.time : packet.since;
   }
-  return act::usual_interval(held);
+  return usual_interval(held);
 }
 
 }  // namespace
 
-void Course::add(const Passage& passage, const detect::Rate& limit) {
+void Course::add(const Sighting& passage, const Rate& limit) {
   rates.add(passage.span);
   ingresses.add(passage.ingress, passage.span.load.seconds_at(limit));
 }
@@ -79,20 +75,20 @@ void Pulses::add(std::span<const Span> steps) {
   }
 }
 
-detect::Rate Pulses::rate() const {
-  const auto is_sure = [](const Load::Estimate& it) { return it.sum * it.sum >= kSamplesOfMean * it.variance; };
+Rate Pulses::rate() const {
+  const auto is_sure = [](const SampledLoad::Estimate& it) { return it.sum * it.sum >= kSamplesOfMean * it.variance; };
   return length > Duration() && is_sure(load.packets) && is_sure(load.bits) ? load.moved_by(-1).rate_over(length)
-                                                                            : detect::Rate{};
+                                                                            : Rate{};
 }
 
-detect::Rate Flood::best_peak() const {
+Rate Flood::best_peak() const {
   Pulses all = pulses;
   all.add(recent.inner_steps(limit, Time::max()));
   return highest(highest(peak, all.rate()), course.rates.total().rate_over(std::max(last_over - began, kStep)));
 }
 
-void FloodFinder::add(const Passage& passage) {
-  Passage added = passage;
+void FloodFinder::add(const Sighting& passage) {
+  Sighting added = passage;
   Span& span = added.span;
   span.begin = std::min(span.begin, span.end - kGrain);
   unjudged_from_ = std::min(unjudged_from_, span.begin);
@@ -100,7 +96,7 @@ void FloodFinder::add(const Passage& passage) {
   const auto cell_of = [cell](Time time) { return time - (time.time_since_epoch() % cell); };
   const auto [place, is_new] =
       loose_.try_emplace({cell_of(span.end - kGrain), cell_of(span.begin), added.ingress}, added);
-  if (Passage& joined = place->second; !is_new) {
+  if (Sighting& joined = place->second; !is_new) {
     joined.span = {std::min(joined.span.begin, span.begin), std::max(joined.span.end, span.end),
                    joined.span.load += span.load};
     joined.reported = std::max(joined.reported, added.reported);
@@ -108,37 +104,37 @@ void FloodFinder::add(const Passage& passage) {
   }
 }
 
-Load FloodFinder::loose_load() const {
-  Load load;
-  for (const Passage& passage : std::views::values(loose_)) {
+SampledLoad FloodFinder::loose_load() const {
+  SampledLoad load;
+  for (const Sighting& passage : std::views::values(loose_)) {
     load += passage.span.load;
   }
   return load;
 }
 
-Load FloodFinder::load_between(Time from, Time to) const {
-  Load load;
-  for (const Passage& passage : std::views::values(loose_)) {
-    load += overlaps(passage.span, from, to) ? part_of(passage.span, from, to).load : Load{};
+SampledLoad FloodFinder::load_between(Time from, Time to) const {
+  SampledLoad load;
+  for (const Sighting& passage : std::views::values(loose_)) {
+    load += overlaps(passage.span, from, to) ? part_of(passage.span, from, to).load : SampledLoad{};
   }
   return load;
 }
 
-bool FloodFinder::keeps_up(Time from, Time to, const detect::Rate& limit) const {
+bool FloodFinder::keeps_up(Time from, Time to, const Rate& limit) const {
   return load_between(from, to).seconds_at(limit) > Seconds(to - from).count();
 }
 
-std::vector<Span> FloodFinder::runs(const detect::Rate& limit) const {
+std::vector<Span> FloodFinder::runs(const Rate& limit) const {
   // By how much the traffic of a second changes at each time.
-  std::vector<std::pair<Time, Load>> changes;
-  for (const Passage& passage : std::views::values(loose_)) {
-    const Load rate = passage.span.load.scaled(1 / Seconds(passage.span.end - passage.span.begin).count());
+  std::vector<std::pair<Time, SampledLoad>> changes;
+  for (const Sighting& passage : std::views::values(loose_)) {
+    const SampledLoad rate = passage.span.load.scaled(1 / Seconds(passage.span.end - passage.span.begin).count());
     changes.emplace_back(passage.span.begin, rate);
     changes.emplace_back(passage.span.end, rate.scaled(-1));
   }
-  std::ranges::stable_sort(changes, {}, &std::pair<Time, Load>::first);
+  std::ranges::stable_sort(changes, {}, &std::pair<Time, SampledLoad>::first);
   std::vector<Span> runs;
-  Load rate;
+  SampledLoad rate;
   Span run;
   double most = 0;
   for (const auto& [time, change] : changes) {
@@ -161,39 +157,40 @@ std::vector<Span> FloodFinder::runs(const detect::Rate& limit) const {
 }
 
 bool FloodFinder::continues(const Flood& flood, const Span& run, const Yardstick& by) const {
-  const detect::Rate& limit = by.allowance.limit;
+  const Rate& limit = by.allowance.limit;
   return run.begin <= flood.resumes_by && flood.began - run.end <= flood.resumes_by - flood.last_over &&
-         (overlaps(run, flood.began, flood.last_over) || act::is_sure_flood(run, limit, by.window) ||
+         (overlaps(run, flood.began, flood.last_over) || is_sure_flood(run, limit, by.window) ||
           (run.end > flood.last_over ? keeps_up(flood.last_over, run.end, limit)
                                      : keeps_up(run.begin, flood.began, limit)));
 }
 
 std::optional<Time> FloodFinder::proof_of(const Span& run, const Yardstick& by) const {
-  act::Evidence evidence;
+  SampleEvidence evidence;
   bool is_news = false;
-  for (const Passage& passage : std::views::values(loose_)) {
+  for (const Sighting& passage : std::views::values(loose_)) {
     if (passage.span.begin < run.end && passage.reported >= by.proves_from) {
       evidence.add(passage.span);
       is_news = is_news || passage.span.end > run.begin;
     }
   }
-  const detect::Rate& limit = by.allowance.limit;
+  const Rate& limit = by.allowance.limit;
   if (!is_news || by.needs_proof) {
     return is_news ? evidence.proof_since(by.allowance) : std::nullopt;
   }
   // Among very many victims an ingress lists only some, and the sum of the others must not pass for a spread flood.
-  Load of_packets;
+  SampledLoad of_packets;
   for (const Sample& packet : packets_) {
-    of_packets += overlaps(act::passage_of(packet), run.begin - kStep, run.end + kStep) ? Load::of(packet) : Load{};
+    of_packets +=
+        overlaps(passage_of(packet), run.begin - kStep, run.end + kStep) ? SampledLoad::of(packet) : SampledLoad{};
   }
   if (2 * of_packets.seconds_at(limit) < run.load.seconds_at(limit)) {
     return std::nullopt;
   }
-  return act::is_sure_flood(run, limit, by.window) ? run.begin : evidence.proof_since(by.allowance);
+  return is_sure_flood(run, limit, by.window) ? run.begin : evidence.proof_since(by.allowance);
 }
 
 void FloodFinder::judge(const Yardstick& by) {
-  const detect::Rate& limit = by.allowance.limit;
+  const Rate& limit = by.allowance.limit;
   if (unjudged_from_ == Time::max()) {
     return;
   }
@@ -223,17 +220,17 @@ void FloodFinder::judge(const Yardstick& by) {
   for (Flood& flood : floods_) {
     take_traffic(flood);
     std::ranges::copy(take_packets(flood.began, flood.last_over), std::back_inserter(flood.packets));
-    act::thin(flood.packets, by.room, flood.limit);
+    thin(flood.packets, by.room, flood.limit);
   }
   unjudged_from_ = Time::max();
 }
 
 void FloodFinder::extend(Flood& flood, const Span& run, const Yardstick& by) {
-  const detect::Rate& limit = flood.limit = by.allowance.limit;
+  const Rate& limit = flood.limit = by.allowance.limit;
   flood.rule = *by.rule;
   Seconds lags{};
   double load = 0;
-  for (const Passage& passage : std::views::values(loose_)) {
+  for (const Sighting& passage : std::views::values(loose_)) {
     if (overlaps(passage.span, run.begin, run.end)) {
       const double part = part_of(passage.span, run.begin, run.end).load.seconds_at(limit);
       lags += part * passage.lag;
@@ -255,7 +252,7 @@ void FloodFinder::extend(Flood& flood, const Span& run, const Yardstick& by) {
     std::ranges::copy_if(packets_, std::back_inserter(before), [&](const Sample& it) { return it.time < run.begin; });
     std::ranges::stable_sort(before, {}, &Sample::time);
     if (!before.empty() && run.begin - before.front().time >= kShortestCalm) {
-      flood.usual = act::UsualTraffic::of(before, run.begin);
+      flood.usual = UsualTraffic::of(before, run.begin);
     }
   }
   // What is left up to the run's end passed in a lull.
@@ -263,7 +260,7 @@ void FloodFinder::extend(Flood& flood, const Span& run, const Yardstick& by) {
   flood.last_over = std::max(flood.last_over, run.end);
   std::ranges::copy(packets, std::back_inserter(flood.packets));
   take_traffic(flood);
-  const Load total = flood.course.rates.total();
+  const SampledLoad total = flood.course.rates.total();
   const double strength = total.seconds_at(limit) / Seconds(flood.last_over - flood.began).count();
   flood.resumes_by = flood.last_over + by.hold +
                      in_time(kSamplesInLull * total.weight(limit) / std::max(strength / kStrongFlood, 1.0));
@@ -272,9 +269,9 @@ void FloodFinder::extend(Flood& flood, const Span& run, const Yardstick& by) {
 }
 
 void FloodFinder::take_traffic(Flood& flood) {
-  std::vector<Passage> left;
+  std::vector<Sighting> left;
   const std::size_t taken = std::erase_if(loose_, [&](const auto& entry) {
-    Passage passage = entry.second;
+    Sighting passage = entry.second;
     const Span whole = passage.span;
     if (!overlaps(whole, flood.began, flood.last_over)) {
       return false;
@@ -289,7 +286,7 @@ void FloodFinder::take_traffic(Flood& flood) {
     flood.recent.add(passage.span);
     return true;
   });
-  std::ranges::for_each(left, [this](const Passage& passage) { add(passage); });
+  std::ranges::for_each(left, [this](const Sighting& passage) { add(passage); });
   if (taken != 0) {
     flood.peak = highest(flood.peak, flood.recent.peak());
     flood.pulses.add(flood.recent.inner_steps(flood.limit, flood.last_over - kRecent));
@@ -307,7 +304,7 @@ std::vector<Sample> FloodFinder::take_packets(Time from, Time to) {
     }
     packet.time = whole.end;
     packet.delay = {};
-    if (act::is_dated_flow(packet)) {
+    if (is_dated_flow(packet)) {
       const Span part = part_of(whole, from - kGrain, to);
       packet.packets = static_cast<std::uint64_t>(std::ceil(part.load.packets.sum));
       packet.since = part.begin;
@@ -330,7 +327,7 @@ void FloodFinder::release(Time time, const Yardstick& by, FloodFinder* heir) {
            });
   };
   std::erase_if(loose_, [&](const auto& entry) {
-    const Passage& passage = entry.second;
+    const Sighting& passage = entry.second;
     const bool is_old = passage.span.end + passage.lag < time;
     if (is_old && is_for_heir(passage.span)) {
       heir->add(passage);
@@ -345,7 +342,7 @@ void FloodFinder::release(Time time, const Yardstick& by, FloodFinder* heir) {
     }
     return is_old;
   });
-  act::thin(packets_, by.room, by.allowance.limit);
+  thin(packets_, by.room, by.allowance.limit);
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 #include "detector/http/unparsed_answer.hpp"
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using Replicas = std::set<std::uint16_t>;
@@ -20,15 +20,15 @@ constexpr const char* kPacketsPath = "/v1/peer/sample";
 constexpr std::size_t kMostFiles = 32;
 
 /// Serves one call. A replica that has failed to answer is not asked again.
-class Reader {
+class HistoryReader {
  public:
-  Reader(const Peers& peers, std::shared_ptr<const Configuration> configuration)
+  HistoryReader(const HttpPeers& peers, std::shared_ptr<const Configuration> configuration)
       : peers_(&peers), configuration_(std::move(configuration)) {
     const std::vector<std::uint16_t> actors = configuration_->rules.actions.actors_in(peers.roster->get()->cluster);
     actors_.insert(actors.begin(), actors.end());
   }
 
-  Response attacks(const Request& request) {
+  HttpResponse attacks(const Request& request) {
     request.allow_only({"count", "since", "until", "prefix", "group"});
     const AttackSearch search(request, configuration_->rules.policy.groups);
     Json list = Json::array();
@@ -37,10 +37,10 @@ class Reader {
         list.push_back(std::move(attack.record));
       }
     }
-    return Response::json({{"attacks", std::move(list)}, {"fresh", is_fresh_}});
+    return HttpResponse::json({{"attacks", std::move(list)}, {"fresh", is_fresh_}});
   }
 
-  Response sample(const Request& request) {
+  HttpResponse sample(const Request& request) {
     request.allow_only({"prefix", "name"});
     if (request.query.size() != 1) {
       throw HttpError(http_status::kMalformed,
@@ -49,7 +49,7 @@ class Reader {
     const auto& [parameter, value] = request.query.front();
     std::string file = packets_of(parameter == "name" ? reports_with(value) : reports_of_latest(parse_prefix(value)));
     if (file.empty()) {
-      throw HttpError(http_status::kNotFound, fmt::format("no actor has packets for {}", ingest::quote(value)));
+      throw HttpError(http_status::kNotFound, fmt::format("no actor has packets for {}", quote(value)));
     }
     return {http_status::kOk, std::move(file), kPcapType};
   }
@@ -65,14 +65,14 @@ class Reader {
 
   /// Those that this node's cluster file has, and that have not failed.
   [[nodiscard]] std::vector<NodeName> names_of(const Replicas& ids) const {
-    std::vector<NodeName> names = service::names_of(peers_->roster->get()->cluster, Role::kReplica);
+    std::vector<NodeName> names = detector::names_of(peers_->roster->get()->cluster, Role::kReplica);
     std::erase_if(names, [&](NodeName name) { return !ids.contains(name.id) || failed_.contains(name.id); });
     return names;
   }
 
   std::map<std::uint16_t, Json> ask(const std::vector<NodeName>& replicas, const Call& call) {
     std::map<std::uint16_t, Json> bodies;
-    std::vector<Answer> answers = peers_->ask_all(replicas, call);
+    std::vector<HttpAnswer> answers = peers_->ask_all(replicas, call);
     for (std::size_t i = 0; i < replicas.size(); ++i) {
       if (answers[i].ok()) {
         bodies[replicas[i].id] = std::move(answers[i].body);
@@ -85,7 +85,7 @@ class Reader {
 
   /// Former actors are asked only if the others may lack something. Silent ones cost a timeout, so they are asked only
   /// if no answer is fresh. An actor that is in touch copies their entries as soon as it can reach them.
-  std::vector<MergedAttack> find(const Query& query, std::size_t count) {
+  std::vector<MergedAttack> find(const HttpQuery& query, std::size_t count) {
     const Call call{.path = kEntriesPath, .query = query, .timeout = time_to_list(count)};
     std::map<std::uint16_t, Json> bodies = ask(peers_->heard(names_of(actors_)), call);
     const auto lacks_nothing = [&](const Json& body) {
@@ -137,15 +137,15 @@ class Reader {
   }
 
   /// On this very victim or prefix, or else on the tracked prefix around it.
-  std::vector<Json> reports_of_latest(const ingest::Prefix& prefix) {
-    const auto latest_of = [this](const ingest::Prefix& wanted) {
+  std::vector<Json> reports_of_latest(const Prefix& prefix) {
+    const auto latest_of = [this](const Prefix& wanted) {
       std::vector<MergedAttack> found = find({{"of", wanted.to_string()}, {"count", "1"}}, 1);
       // A victim comes with its alert, which may have begun later.
       std::erase_if(found, [&](const MergedAttack& it) { return AttackPlace::of(it.record).addresses != wanted; });
       return found;
     };
     std::vector<MergedAttack> latest = latest_of(prefix);
-    const ingest::PrefixTable& table = *configuration_->table;
+    const PrefixTable& table = *configuration_->table;
     if (const std::optional<Key> key = table.longest_match(prefix.address()); latest.empty() && key) {
       latest = latest_of(*table.prefix_of(*key));
     }
@@ -170,7 +170,7 @@ class Reader {
     fetch_from(names_of(sources_));
     // The packets of an entry that was copied stay with the replica that took them.
     if (files.empty() && !call.query.empty()) {
-      fetch_from(service::names_of(peers_->roster->get()->cluster, Role::kReplica));
+      fetch_from(detector::names_of(peers_->roster->get()->cluster, Role::kReplica));
     }
     std::erase_if(reports, [&](const Json& report) { return !files.contains(report.at("sample")); });
     std::vector<PcapPart> parts;
@@ -180,7 +180,7 @@ class Reader {
     return parts.empty() ? "" : join_pcaps(parts);
   }
 
-  const Peers* peers_;
+  const HttpPeers* peers_;
   std::shared_ptr<const Configuration> configuration_;
   Replicas actors_;
   /// Those that have given entries, and those that have not answered.
@@ -189,36 +189,38 @@ class Reader {
   bool is_fresh_ = false;
 };
 
-Response list_entries(const Keeper& at, const Request& request) {
+HttpResponse list_entries(const HistoryHost& at, const Request& request) {
   const Json head{{"fresh", at.is_in_touch && at.history->history().is_loaded()}, {"unheard", at.history->unheard()}};
   const std::vector<std::string> texts = at.history->history().newest({request, at.configuration->rules.policy.groups});
   return {http_status::kOk, with_field(head, "attacks", fmt::format("[{}]", fmt::join(texts, ",")))};
 }
 
-Response give_packets(const Keeper& at, const Request& request) {
+HttpResponse give_packets(const HistoryHost& at, const Request& request) {
   Json files = Json::object();
   for (const std::string_view name : request.values("name") | std::views::take(kMostFiles)) {
     if (const std::string file = at.history->history().packets().read(std::string(name)); !file.empty()) {
       files[std::string(name)] = absl::Base64Escape(file);
     }
   }
-  return Response::json(files);
+  return HttpResponse::json(files);
 }
 
 }  // namespace
 
-void add_history_routes(Routes& routes, const Peers& peers,
+void add_history_routes(HttpRoutes& routes, const HttpPeers& peers,
                         const std::function<std::shared_ptr<const Configuration>()>& configuration) {
   routes["/v1/attacks"].handle = [=](const Request& request) {
-    return Reader(peers, configuration()).attacks(request);
+    return HistoryReader(peers, configuration()).attacks(request);
   };
-  routes["/v1/sample"].handle = [=](const Request& request) { return Reader(peers, configuration()).sample(request); };
+  routes["/v1/sample"].handle = [=](const Request& request) {
+    return HistoryReader(peers, configuration()).sample(request);
+  };
 }
 
-void add_keeper_routes(Routes& routes, const std::function<Keeper()>& keeper) {
+void add_keeper_routes(HttpRoutes& routes, const std::function<HistoryHost()>& keeper) {
   routes[kEntriesPath].handle = [keeper](const Request& request) { return list_entries(keeper(), request); };
   routes[kPacketsPath].handle = [keeper](const Request& request) { return give_packets(keeper(), request); };
   routes[kHistoryPath].handle = [keeper](const Request& request) { return keeper().history->answer(request); };
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,20 +7,20 @@
 #include "detector/attacks/history_keeper.hpp"
 #include "detector/config/configuration.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// /v1/attacks and /v1/sample.
-void add_history_routes(Routes& routes, const Peers& peers,
+void add_history_routes(HttpRoutes& routes, const HttpPeers& peers,
                         const std::function<std::shared_ptr<const Configuration>()>& configuration);
 
 /// A replica's side of those calls.
-struct Keeper {
+struct HistoryHost {
   const HistoryKeeper* history = nullptr;
   std::shared_ptr<const Configuration> configuration;
   /// It is an actor that hears most of the actors, or the witnesses.
   bool is_in_touch = false;
 };
 /// `keeper` throws HttpError while the replica is starting.
-void add_keeper_routes(Routes& routes, const std::function<Keeper()>& keeper);
+void add_keeper_routes(HttpRoutes& routes, const std::function<HistoryHost()>& keeper);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 #include "detector/bans/json_input.hpp"
 #include "runtime/disk/file_keeper.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// Version 1 has entries for alerts alone, version 2 has no rates, and version 3 no checksums. Up to version 4, an
@@ -21,8 +21,7 @@ constexpr unsigned kLastUnchecked = 3;
 }  // namespace
 
 std::string HistoryFile::line_for(std::uint64_t serial, std::string_view attack) {
-  return act::with_checksum(fmt::format(R"({{"version":{},"serial":{},"attack":{}}})", kVersion, serial, attack)) +
-         '\n';
+  return with_checksum(fmt::format(R"({{"version":{},"serial":{},"attack":{}}})", kVersion, serial, attack)) + '\n';
 }
 
 std::size_t HistoryFile::read(const std::function<void(std::uint64_t, Json&)>& take) {
@@ -38,12 +37,12 @@ std::size_t HistoryFile::read(const std::function<void(std::uint64_t, Json&)>& t
   for (std::string text; std::getline(in, text) && !in.eof();) {
     ++lines_;
     bytes_ += text.size() + 1;
-    const act::LineCheck check = act::take_checksum(text);
-    has_flaws_ = has_flaws_ || check != act::LineCheck::kSound;
+    const LineCheck check = take_checksum(text);
+    has_flaws_ = has_flaws_ || check != LineCheck::kSound;
     try {
-      Json line = act::parse_json<Json>(text);
+      Json line = parse_json<Json>(text);
       const auto version = line.at("version").get<std::uint64_t>();
-      if (check != (version > kLastUnchecked ? act::LineCheck::kSound : act::LineCheck::kUnchecked)) {
+      if (check != (version > kLastUnchecked ? LineCheck::kSound : LineCheck::kUnchecked)) {
         continue;
       }
       if (version > kVersion) {
@@ -83,4 +82,4 @@ void HistoryFile::replace(std::string_view lines) {
   has_flaws_ = false;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 
 #include "detector/config/json.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// For one thread at a time. Nothing may be written until read() has returned.
 class HistoryFile {
@@ -40,4 +40,4 @@ class HistoryFile {
   bool has_flaws_ = false;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

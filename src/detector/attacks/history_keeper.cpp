@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <condition_variable>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::microseconds;
@@ -30,7 +30,7 @@ Duration own_to_wall() { return std::chrono::system_clock::now().time_since_epoc
 
 }  // namespace
 
-HistoryKeeper::HistoryKeeper(std::uint16_t id, Peers peers, std::function<std::vector<std::uint16_t>()> actors,
+HistoryKeeper::HistoryKeeper(std::uint16_t id, HttpPeers peers, std::function<std::vector<std::uint16_t>()> actors,
                              const std::filesystem::path& folder)
     : id_(id), peers_(std::move(peers)), actors_(std::move(actors)), history_(folder) {
   for (const NodeName replica : names_of(peers_.roster->get()->cluster, Role::kReplica)) {
@@ -48,11 +48,11 @@ std::set<std::uint16_t> HistoryKeeper::unheard() const {
   return unheard_;
 }
 
-Response HistoryKeeper::answer(const Request& request) const {
+HttpResponse HistoryKeeper::answer(const Request& request) const {
   request.allow_only({"after"});
   Json head{{"clock_us", std::chrono::system_clock::now().time_since_epoch() / microseconds(1)}};
   if (request.query.empty()) {
-    return Response::json(head);
+    return HttpResponse::json(head);
   }
   std::uint64_t after = 0;
   if (!absl::SimpleAtoi(request.query.front().second, &after)) {
@@ -121,7 +121,7 @@ bool HistoryKeeper::follow_actors(bool was_paused) {
 void HistoryKeeper::catch_up(const std::stop_token& stop) {
   std::vector<NodeName> replicas;
   std::ranges::transform(uncopied_, std::back_inserter(replicas), [](auto id) { return NodeName{Role::kReplica, id}; });
-  const std::vector<Answer> probes = peers_.ask_all(replicas, {.path = kHistoryPath, .timeout = kProbeTimeout});
+  const std::vector<HttpAnswer> probes = peers_.ask_all(replicas, {.path = kHistoryPath, .timeout = kProbeTimeout});
   for (std::size_t i = 0; i < replicas.size(); ++i) {
     if (probes[i].ok()) {
       copy_from(replicas[i], stop);
@@ -134,7 +134,7 @@ void HistoryKeeper::catch_up(const std::stop_token& stop) {
 
 void HistoryKeeper::copy_from(NodeName replica, const std::stop_token& stop) try {
   for (std::uint64_t& after = copied_[replica.id]; !stop.stop_requested();) {
-    Answer page = peers_.ask(
+    HttpAnswer page = peers_.ask(
         replica, {.path = kHistoryPath, .query = {{"after", std::to_string(after)}}, .timeout = kPageTimeout});
     if (!page.ok()) {
       return;
@@ -160,7 +160,7 @@ void HistoryKeeper::compare_clocks() {
   replicas.resize(std::min(replicas.size(), kClocksCompared));
   std::vector<Duration> leads(std::erase_if(replicas, [this](NodeName replica) { return replica.id == id_; }));
   const Time asked = Clock::now();
-  for (const Answer& answer : peers_.ask_all(replicas, {.path = kHistoryPath, .timeout = kProbeTimeout})) {
+  for (const HttpAnswer& answer : peers_.ask_all(replicas, {.path = kHistoryPath, .timeout = kProbeTimeout})) {
     if (answer.ok()) {
       const Duration lead = microseconds(answer.body.value("clock_us", std::int64_t{0})) - own_to_wall() -
                             answer.midway.time_since_epoch();
@@ -173,4 +173,4 @@ void HistoryKeeper::compare_clocks() {
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -15,7 +15,7 @@
 #include "detector/attacks/attack_history.hpp"
 #include "detector/http/peers.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline constexpr const char* kHistoryPath = "/v1/peer/history";
 
@@ -24,7 +24,7 @@ inline constexpr const char* kHistoryPath = "/v1/peer/history";
 class HistoryKeeper {
  public:
   /// Throws as AttackHistory does.
-  HistoryKeeper(std::uint16_t id, Peers peers, std::function<std::vector<std::uint16_t>()> actors,
+  HistoryKeeper(std::uint16_t id, HttpPeers peers, std::function<std::vector<std::uint16_t>()> actors,
                 const std::filesystem::path& folder);
 
   [[nodiscard]] std::uint16_t id() const { return id_; }
@@ -35,7 +35,7 @@ class HistoryKeeper {
   /// The replicas that may have attacks which this one lacks.
   [[nodiscard]] std::set<std::uint16_t> unheard() const;
   /// For kHistoryPath: this node's clock, and with the parameter `after` the entries that follow that serial.
-  [[nodiscard]] Response answer(const Request& request) const;
+  [[nodiscard]] HttpResponse answer(const Request& request) const;
 
  private:
   void run(const std::stop_token& stop);
@@ -46,7 +46,7 @@ class HistoryKeeper {
   void compare_clocks();
 
   std::uint16_t id_;
-  Peers peers_;
+  HttpPeers peers_;
   std::function<std::vector<std::uint16_t>()> actors_;
   AttackHistory history_;
   std::atomic<Duration> clock_behind_{};
@@ -69,4 +69,4 @@ class HistoryKeeper {
   std::jthread thread_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

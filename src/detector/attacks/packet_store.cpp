@@ -10,7 +10,7 @@
 
 #include "runtime/config/cluster_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 namespace fs = std::filesystem;
@@ -167,4 +167,4 @@ std::string PacketStore::problem() const {
   return problem_;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -17,11 +17,11 @@
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// The subjects of attacks' packets.
-inline std::string packets_to_victim(const ingest::Prefix& victim) { return "victim " + victim.to_string(); }
-inline std::string packets_to_prefix(const ingest::Prefix& tracked) { return "prefix " + tracked.to_string(); }
+inline std::string packets_to_victim(const Prefix& victim) { return "victim " + victim.to_string(); }
+inline std::string packets_to_prefix(const Prefix& tracked) { return "prefix " + tracked.to_string(); }
 inline constexpr const char* kPacketsOfSum = "sum";
 
 struct PacketRoom {
@@ -86,4 +86,4 @@ class PacketStore {
   std::jthread writer_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -6,10 +6,9 @@
 #include <map>
 #include <ranges>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Sample;
 using std::chrono::microseconds;
 
 constexpr std::size_t kMostPackets = 500;
@@ -107,4 +106,4 @@ std::string join_pcaps(std::span<const PcapPart> parts) {
   return joined;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

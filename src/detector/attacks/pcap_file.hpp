@@ -8,11 +8,11 @@
 #include "detector/attacks/attack_parts.hpp"
 #include "detector/packets/sampler.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Each part of the attack has packets in proportion to its traffic, and some however weak it is. `samples` are in
 /// order of time, and their times become those of the wall clock when `to_wall` is added.
-std::string to_pcap(std::span<const ingest::Sample> samples, Duration to_wall);
+std::string to_pcap(std::span<const Sample> samples, Duration to_wall);
 
 struct PcapPart {
   std::string_view file;
@@ -22,4 +22,4 @@ struct PcapPart {
 /// One file in which the packets of each stretch have its share.
 std::string join_pcaps(std::span<const PcapPart> parts);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

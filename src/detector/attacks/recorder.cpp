@@ -6,12 +6,11 @@
 #include "detector/actor/alert_json.hpp"
 #include "detector/attacks/pcap_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Prefix;
 using std::chrono::milliseconds;
-using Kind = Record::Kind;
+using Kind = AttackRecord::Kind;
 
 /// An id has the serial of its alert's entry, and then the actor in four digits. It stays exact in a double.
 constexpr std::uint64_t kActorsInId = 10'000;
@@ -36,13 +35,13 @@ constexpr std::size_t kMostKept = 2048;
 
 bool is_one_address(const Prefix& prefix) { return prefix.length() == prefix.address().width(); }
 
-act::RateCurve finished_plot(const Record& record) {
-  const act::RateCurve plot = record.rates.between(Time::min(), record.last_over).smoothed();
-  const act::RateCurve finished = plot.between(Time::min(), record.last_over - (kUnfinishedSteps * plot.step()));
+RateCurve finished_plot(const AttackRecord& record) {
+  const RateCurve plot = record.rates.between(Time::min(), record.last_over).smoothed();
+  const RateCurve finished = plot.between(Time::min(), record.last_over - (kUnfinishedSteps * plot.step()));
   return record.alert.active() && !finished.empty() ? finished : plot;
 }
 
-std::string subject_of_packets(const Record& record, const std::optional<Prefix>& tracked) {
+std::string subject_of_packets(const AttackRecord& record, const std::optional<Prefix>& tracked) {
   if (record.victim) {
     return packets_to_victim({*record.victim, record.victim->width()});
   }
@@ -50,16 +49,16 @@ std::string subject_of_packets(const Record& record, const std::optional<Prefix>
   return tracked ? (is_of_prefix ? packets_to_prefix : packets_to_victim)(*tracked) : kPacketsOfSum;
 }
 
-Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, Time now) {
+Json entry_for(const AttackRecord& record, std::uint64_t id, const Archive& archive, Time now) {
   const auto wall = [&](Time time) { return WallTime(floor<milliseconds>(time.time_since_epoch() + archive.to_wall)); };
   const WallTime began = wall(record.began);
   const WallTime last_over = std::max(began, wall(record.last_over));
-  const act::RateCurve plot = record.is_explained ? act::RateCurve() : finished_plot(record);
-  detect::Alert alert = record.alert;
+  const RateCurve plot = record.is_explained ? RateCurve() : finished_plot(record);
+  Alert alert = record.alert;
   alert.id = id;
   alert.peak = highest(alert.peak, plot.peak());
-  Json json = act::alert_json(alert, *archive.table, *archive.names);
-  json.update(act::findings_json(record.is_explained ? act::Findings() : *record.findings));
+  Json json = alert_json(alert, *archive.table, *archive.names);
+  json.update(findings_json(record.is_explained ? Findings() : *record.findings));
   json.update({{"started", to_utc(began)},
                {"ended", alert.active() ? Json() : Json(to_utc(last_over))},
                {"victim", record.victim ? Json(record.victim->to_string()) : Json()},
@@ -85,8 +84,7 @@ Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, T
 
 }  // namespace
 
-void Recorder::flag(const detect::Alert& alert, const std::optional<Prefix>& tracked, const act::Terms& terms,
-                    Time now) {
+void Recorder::flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now) {
   const Subject subject = alert.subject();
   const auto known = files_.find(subject);
   const bool is_new = known == files_.end() || alert.id != known->second.chronicle.latest_alert().id;
@@ -97,13 +95,13 @@ void Recorder::flag(const detect::Alert& alert, const std::optional<Prefix>& tra
   }
 }
 
-void Recorder::set_terms(Subject subject, const std::optional<Prefix>& tracked, const act::Terms& terms) {
+void Recorder::set_terms(Subject subject, const std::optional<Prefix>& tracked, const Terms& terms) {
   if (const auto file = files_.find(subject); file != files_.end()) {
     file->second.chronicle.set_terms(tracked, terms);
   }
 }
 
-void Recorder::count(Subject subject, const act::Span& sum) {
+void Recorder::count(Subject subject, const Span& sum) {
   if (const auto file = files_.find(subject); file != files_.end()) {
     file->second.chronicle.count(sum);
   }
@@ -148,7 +146,7 @@ void Recorder::serve(Subject subject, SampleFeed& feed, const Archive& archive, 
   const bool writes_all = is_early || chronicle.is_over() || now >= file.written + (slowing * kBetweenVersions);
   file.written = writes_all ? now : file.written;
   std::map<std::uint64_t, Json> entries;
-  for (const Record& record : chronicle.take_news(writes_all)) {
+  for (const AttackRecord& record : chronicle.take_news(writes_all)) {
     remember(record);
     write(file, record, archive, now, entries);
   }
@@ -161,7 +159,7 @@ void Recorder::serve(Subject subject, SampleFeed& feed, const Archive& archive, 
   }
 }
 
-void Recorder::write(File& file, const Record& record, const Archive& archive, Time now,
+void Recorder::write(File& file, const AttackRecord& record, const Archive& archive, Time now,
                      std::map<std::uint64_t, Json>& entries) {
   AttackHistory& history = *archive.history;
   if (file.serials.size() > kEntriesKept) {
@@ -182,7 +180,7 @@ void Recorder::write(File& file, const Record& record, const Archive& archive, T
   if (!record.victim && tracked && is_one_address(*tracked) && (record.alert.proof() || !file.convicted.empty())) {
     entry[kProvedVictim] = tracked->address().to_string();
   }
-  if (const act::Group* const group = record.alert.is_sum() ? archive.groups->named(record.alert.rule) : nullptr) {
+  if (const Group* const group = record.alert.is_sum() ? archive.groups->named(record.alert.rule) : nullptr) {
     file.members.clear();
     std::ranges::transform(group->prefixes | std::views::take(kMostMembers), std::back_inserter(file.members),
                            &Prefix::to_string);
@@ -198,7 +196,8 @@ void Recorder::write(File& file, const Record& record, const Archive& archive, T
 }
 
 // The alert's entry notes every action from the start, since a short ban may be over before its flood has an entry.
-void Recorder::add_actions(Json& entry, const File& file, const Record& record, const Archive& archive, Time now) {
+void Recorder::add_actions(Json& entry, const File& file, const AttackRecord& record, const Archive& archive,
+                           Time now) {
   const auto is_anothers = [&](const Prefix& banned) {
     return record.victim ? !banned.contains(*record.victim)
                          : record.kind == Kind::kRest && is_one_address(banned) && banned != file.chronicle.tracked();
@@ -219,7 +218,7 @@ void Recorder::add_actions(Json& entry, const File& file, const Record& record, 
   }
 }
 
-void Recorder::remember(const Record& record) {
+void Recorder::remember(const AttackRecord& record) {
   if (record.kind != Kind::kAlert) {
     return;
   }
@@ -249,4 +248,4 @@ Recorder::Described Recorder::described(Subject subject, Time raised, Time last_
   return best;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -17,16 +17,16 @@
 #include "detector/attacks/sample_feed.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Where entries go, and what they are written with.
 struct Archive {
   AttackHistory* history = nullptr;
   ActionNotes* actions = nullptr;
-  const ingest::PrefixTable* table = nullptr;
-  const act::Groups* groups = nullptr;
+  const PrefixTable* table = nullptr;
+  const Groups* groups = nullptr;
   /// By replica.
-  std::shared_ptr<const detect::Names> names;
+  std::shared_ptr<const Names> names;
   std::uint16_t actor = 0;
   /// As HistoryKeeper::to_wall().
   Duration to_wall{};
@@ -36,12 +36,11 @@ struct Archive {
 class Recorder {
  public:
   /// An alert has started, changed or ended. `tracked` is empty for a sum, or while the prefix is not known.
-  void flag(const detect::Alert& alert, const std::optional<ingest::Prefix>& tracked, const act::Terms& terms,
-            Time now);
-  void set_terms(Subject subject, const std::optional<ingest::Prefix>& tracked, const act::Terms& terms);
-  void count(Subject subject, const act::Span& sum);
+  void flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now);
+  void set_terms(Subject subject, const std::optional<Prefix>& tracked, const Terms& terms);
+  void count(Subject subject, const Span& sum);
   /// The bans of this prefix are to be noted among the attack's actions.
-  void convict(Subject subject, const ingest::Prefix& prefix);
+  void convict(Subject subject, const Prefix& prefix);
 
   /// Gives the chronicles that are due their samples, and writes what has changed. Its work is bounded.
   void turn(SampleFeed& feed, const Archive& archive, Time now);
@@ -51,7 +50,7 @@ class Recorder {
   [[nodiscard]] bool follows(Subject subject) const { return files_.contains(subject); }
 
   struct Described {
-    std::shared_ptr<const act::Findings> findings = std::make_shared<const act::Findings>();
+    std::shared_ptr<const Findings> findings = std::make_shared<const Findings>();
     /// Some ingress is missing.
     bool is_partial = false;
   };
@@ -66,7 +65,7 @@ class Recorder {
     Time written;
     /// By the numbers of the records.
     std::map<std::uint64_t, std::uint64_t> serials;
-    std::set<ingest::Prefix> convicted;
+    std::set<Prefix> convicted;
     /// As kMembers. They outlast their group.
     std::vector<std::string> members;
   };
@@ -74,10 +73,10 @@ class Recorder {
   void schedule(Subject subject, File& file, Time due);
   void serve(Subject subject, SampleFeed& feed, const Archive& archive, Time now);
   /// Stores its packets, and adds its entry to those, which are by serial.
-  static void write(File& file, const Record& record, const Archive& archive, Time now,
+  static void write(File& file, const AttackRecord& record, const Archive& archive, Time now,
                     std::map<std::uint64_t, Json>& entries);
-  static void add_actions(Json& entry, const File& file, const Record& record, const Archive& archive, Time now);
-  void remember(const Record& record);
+  static void add_actions(Json& entry, const File& file, const AttackRecord& record, const Archive& archive, Time now);
+  void remember(const AttackRecord& record);
 
   std::map<Subject, File> files_;
   std::set<std::pair<Time, Subject>> due_;
@@ -88,4 +87,4 @@ class Recorder {
   std::deque<std::pair<Subject, std::uint64_t>> described_order_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

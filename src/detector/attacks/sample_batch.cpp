@@ -15,11 +15,9 @@
 #include "detector/inputs/target_counter.hpp"
 #include "protocol/fast/signal/messages.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Address;
-using ingest::Sample;
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
@@ -70,7 +68,7 @@ struct PackedKind {
   std::uint8_t protocol = 0;
   std::uint8_t tcp_flags = 0;
 
-  static PackedKind of(const act::TrafficKind& kind) {
+  static PackedKind of(const TrafficKind& kind) {
     const auto mark = [](const auto& field, unsigned bit) { return field ? bit : 0; };
     return {static_cast<std::uint16_t>(mark(kind.protocol, kProtocol) | mark(kind.source_port, kSourcePort) |
                                        mark(kind.destination_port, kDestinationPort) | mark(kind.tcp_flags, kFlags) |
@@ -79,7 +77,7 @@ struct PackedKind {
             kind.tcp_flags.value_or(0)};
   }
   [[nodiscard]] bool has(Mark mark) const { return (marks & mark) != 0; }
-  [[nodiscard]] ingest::MatchedFields fields() const {
+  [[nodiscard]] MatchedFields fields() const {
     return {.protocol = protocol,
             .fragment = has(kFragment),
             .tcp_flags = has(kFlags) ? std::optional(tcp_flags) : std::nullopt,
@@ -111,7 +109,7 @@ struct PackedShare {
   std::uint32_t delay_ms = 0;
   std::uint64_t high = 0;
   std::uint64_t low = 0;
-  act::Load load;
+  SampledLoad load;
 };
 static_assert(std::endian::native == std::endian::little && std::has_unique_object_representations_v<PackedBatch> &&
               std::has_unique_object_representations_v<PackedPiece> &&
@@ -137,20 +135,20 @@ bool is_dated(const Sample* sample) { return sample->since != Time{}; }
 
 struct SampledHost {
   Address address;
-  act::Load load;
+  SampledLoad load;
   std::vector<const Sample*> samples;
 };
 
 /// Busiest first, by their share of the packets or of the bits.
 std::vector<SampledHost> hosts_in(std::span<const Sample> samples) {
   std::map<Address, SampledHost> by_address;
-  act::Load total;
+  SampledLoad total;
   for (const Sample& sample : samples | std::views::filter(&Sample::packets)) {
     const Address address = sample.destination();
     SampledHost& host = by_address.try_emplace(address, SampledHost{address}).first->second;
-    host.load += act::Load::of(sample);
+    host.load += SampledLoad::of(sample);
     host.samples.push_back(&sample);
-    total += act::Load::of(sample);
+    total += SampledLoad::of(sample);
   }
   std::vector<SampledHost> hosts;
   std::ranges::move(std::views::values(by_address), std::back_inserter(hosts));
@@ -162,7 +160,7 @@ std::vector<SampledHost> hosts_in(std::span<const Sample> samples) {
 /// Exact sums of the samples, so that sending adds no noise to the evidence. Samples are kept apart by when they
 /// passed, when they were read and how long they took, or some would stretch the spans of the others.
 std::vector<PackedShare> shares_of(std::span<const SampledHost> hosts, const BatchWriter::Quota& quota, Time until) {
-  std::map<std::tuple<std::optional<Address>, Duration::rep, Duration::rep, std::uint64_t>, std::pair<act::Span, Time>>
+  std::map<std::tuple<std::optional<Address>, Duration::rep, Duration::rep, std::uint64_t>, std::pair<Span, Time>>
       spans;
   const Time end = quota.fills_until.value_or(until);
   std::size_t beyond_quota = 0;
@@ -178,11 +176,11 @@ std::vector<PackedShare> shares_of(std::span<const SampledHost> hosts, const Bat
       auto& [span, passed] = spans
                                  .try_emplace({address, (end - sample->time + sample->delay) / slice,
                                                (end - sample->time) / quota.slice, like},
-                                              act::Span{sample->since, sample->time}, sample->since)
+                                              Span{sample->since, sample->time}, sample->since)
                                  .first->second;
       span.begin = std::min(span.begin, sample->since);
       span.end = std::max(span.end, sample->time);
-      span.load += act::Load::of(*sample);
+      span.load += SampledLoad::of(*sample);
       passed = std::max<Time>(passed, sample->time - sample->delay);
     }
     beyond_quota += is_fine ? spans.size() - before : 0;
@@ -218,20 +216,20 @@ struct Drawer {
       const Sample& sample = *samples[first + ((*random)() % count)];
       drawn.push_back({age_of(sample.since, until), age_of(sample.time, until), sample.packets * count, sample.ip_bytes,
                        sample.size, sample.bytes, sample.delay.count(), sample.rest_of_flow,
-                       PackedKind::of(act::TrafficKind::of(sample.fields))});
+                       PackedKind::of(TrafficKind::of(sample.fields))});
     }
   }
 
   /// One flow record may outweigh thousands of others. So flows of each size are drawn apart, and share the quota by
   /// their traffic.
   void draw_by_size(std::span<const Sample* const> samples, std::size_t quota) {
-    std::map<unsigned, std::pair<std::vector<const Sample*>, act::Load>> sizes;
-    act::Load all;
+    std::map<unsigned, std::pair<std::vector<const Sample*>, SampledLoad>> sizes;
+    SampledLoad all;
     for (const Sample* const sample : samples) {
       auto& [alike, load] = sizes[samples.size() > quota ? std::bit_width(sample->rest_of_flow) / 2 : 0];
       alike.push_back(sample);
-      load += act::Load::of(*sample);
-      all += act::Load::of(*sample);
+      load += SampledLoad::of(*sample);
+      all += SampledLoad::of(*sample);
     }
     for (const auto& [alike, load] : std::views::values(sizes)) {
       const double share =
@@ -257,20 +255,20 @@ struct Drawer {
   }
 };
 
-Piece take_piece(std::string_view& bytes, const BatchHead& batch) {
+SamplePiece take_piece(std::string_view& bytes, const BatchHead& batch) {
   const auto time_of = [&](std::uint32_t age) { return batch.until - microseconds(age); };
   const auto head = take_packed<PackedPiece>(bytes);
-  Piece piece{Subject{head.subject},
-              time_of(head.from),
-              (head.marks & PackedPiece::kLast) != 0,
-              {.stride = head.stride,
-               .has_gap = (head.marks & PackedPiece::kGap) != 0,
-               .has_claims = (head.marks & PackedPiece::kClaims) != 0,
-               .ingress = batch.ingress},
-              {time_of(head.unseen_from), time_of(head.unseen_until)}};
+  SamplePiece piece{Subject{head.subject},
+                    time_of(head.from),
+                    (head.marks & PackedPiece::kLast) != 0,
+                    {.stride = head.stride,
+                     .has_gap = (head.marks & PackedPiece::kGap) != 0,
+                     .has_claims = (head.marks & PackedPiece::kClaims) != 0,
+                     .ingress = batch.ingress},
+                    {time_of(head.unseen_from), time_of(head.unseen_until)}};
   for (std::uint32_t i = 0; i < head.shares; ++i) {
     const auto [begin, end, width, delay_ms, high, low, load] = take_packed<PackedShare>(bytes);
-    const Address address{width == 32 ? ingest::Family::kIpv4 : ingest::Family::kIpv6, high, low};
+    const Address address{width == 32 ? Family::kIpv4 : Family::kIpv6, high, low};
     piece.traffic.shares.push_back({width == 0 ? std::nullopt : std::optional(address),
                                     {time_of(std::max(begin, end)), time_of(end), load},
                                     milliseconds(delay_ms)});
@@ -287,7 +285,7 @@ Piece take_piece(std::string_view& bytes, const BatchHead& batch) {
                         .fields = packed.kind.fields(),
                         .delay = decltype(Sample::delay)(packed.delay_ms)};
     if (sample.size <= sample.bytes.size() &&
-        parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes).kind == ingest::Packet::Kind::kIp) {
+        parse_packet(Link::kRawIp, sample.captured(), sample.ip_bytes).kind == Packet::Kind::kIp) {
       piece.traffic.samples.push_back(sample);
     }
   }
@@ -296,13 +294,13 @@ Piece take_piece(std::string_view& bytes, const BatchHead& batch) {
 
 }  // namespace
 
-Interest Interest::of(const detect::Alert& alert, std::uint16_t ingress) {
+SampleInterest SampleInterest::of(const Alert& alert, std::uint16_t ingress) {
   return {alert.subject(),
           alert.key.value_or(Key{}),
           alert.is_sum() ? alert.rule : "",
           alert.target(),
           raised_at(alert),
-          std::ranges::count(alert.ingresses, ingress, &detect::IngressShare::replica) != 0};
+          std::ranges::count(alert.ingresses, ingress, &IngressShare::replica) != 0};
 }
 
 BatchWriter::BatchWriter(const BatchHead& head, const CommonTime& common)
@@ -317,7 +315,7 @@ BatchWriter::BatchWriter(const BatchHead& head, const CommonTime& common)
   append_packed(bytes_, std::span(&packed, 1));
 }
 
-void BatchWriter::add(const Piece& piece, std::span<const Sample> samples, const Quota& quota) {
+void BatchWriter::add(const SamplePiece& piece, std::span<const Sample> samples, const Quota& quota) {
   const std::vector<SampledHost> hosts = hosts_in(samples);
   const std::vector<PackedShare> shares = shares_of(hosts, quota, until_);
   Drawer drawer{until_, &random_};
@@ -363,31 +361,31 @@ std::vector<Batch> read_batches(std::string_view bytes, const CommonTime& common
   return batches;
 }
 
-std::string write_wishes(std::span<const Interest> wishes, const CommonTime& common) {
+std::string write_wishes(std::span<const SampleInterest> wishes, const CommonTime& common) {
   Json list = Json::array();
   for (const auto& [subject, key, sum, target, since, is_large, more_shares] : wishes) {
-    list.push_back({raw(subject), raw(key), sum, target.limit, target ? ingest::prefix_of(target).to_string() : "",
+    list.push_back({raw(subject), raw(key), sum, target.limit, target ? prefix_of(target).to_string() : "",
                     Moment::of(since, common).time_us, is_large, more_shares});
   }
   return to_text(Json{{"version", kBatchVersion}, {"era", common.era}, {"wishes", std::move(list)}});
 }
 
-std::vector<Interest> read_wishes(std::string_view text, const CommonTime& common, Time now) try {
-  const Json call = act::parse_json<Json>(text);
+std::vector<SampleInterest> read_wishes(std::string_view text, const CommonTime& common, Time now) try {
+  const Json call = parse_json<Json>(text);
   if (call.at("version") != kBatchVersion) {
     throw Error("the wishes are of another version");
   }
-  std::vector<Interest> wishes;
+  std::vector<SampleInterest> wishes;
   for (const Json& wish : call.at("wishes")) {
     const std::uint32_t limit = wish.at(3);
-    wishes.push_back(
-        {Subject{wish.at(0).get<std::uint64_t>()}, Key{wish.at(1).get<std::uint32_t>()}, wish.at(2),
-         limit == 0 ? RateTarget{} : ingest::target_of(ingest::Prefix::parse(wish.at(4).get<std::string>()), limit),
-         std::min(Moment{call.at("era"), wish.at(5)}.local(common).value_or(now), now), wish.at(6), wish.at(7)});
+    wishes.push_back({Subject{wish.at(0).get<std::uint64_t>()}, Key{wish.at(1).get<std::uint32_t>()}, wish.at(2),
+                      limit == 0 ? RateTarget{} : target_of(Prefix::parse(wish.at(4).get<std::string>()), limit),
+                      std::min(Moment{call.at("era"), wish.at(5)}.local(common).value_or(now), now), wish.at(6),
+                      wish.at(7)});
   }
   return wishes;
 } catch (const Json::exception& error) {
   throw Error(error.what());
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

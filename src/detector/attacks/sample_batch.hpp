@@ -14,7 +14,7 @@
 #include "detector/proof/inquiry.hpp"
 #include "protocol/fast/signal/common_clock.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline constexpr const char* kSamplesPath = "/v1/peer/samples";
 inline constexpr const char* kWishesPath = "/v1/peer/samples/wishes";
@@ -22,7 +22,7 @@ inline constexpr const char* kWishesPath = "/v1/peer/samples/wishes";
 inline constexpr std::size_t kMostShares = 8192;
 
 /// The traffic of an alert's subject, from about some time on.
-struct Interest {
+struct SampleInterest {
   Subject subject{};
   Key key{};
   /// If it is not empty, the keys of this group's sum take the place of `key`.
@@ -35,16 +35,16 @@ struct Interest {
   /// How many sums to send on top of the quota, which proved victims would else use up.
   std::size_t more_shares = 0;
 
-  static Interest of(const detect::Alert& alert, std::uint16_t ingress);
+  static SampleInterest of(const Alert& alert, std::uint16_t ingress);
 };
 
 /// All that one ingress sampled of one subject, in the ticks from `from` until its batch's end.
-struct Piece {
+struct SamplePiece {
   Subject subject{};
   Time from;
   /// Until a last piece, a batch that has no piece of the subject says that it had no traffic.
   bool is_last = false;
-  act::SampledTraffic traffic;
+  SampledTraffic traffic;
   /// Between these times the ingress has kept too few samples to tell what passed.
   std::pair<Time, Time> unseen;
 };
@@ -61,7 +61,7 @@ struct BatchHead {
 /// Its times are on the reader's clock, give or take `error`.
 struct Batch : BatchHead {
   Duration error{};
-  std::vector<Piece> pieces;
+  std::vector<SamplePiece> pieces;
 };
 
 class BatchWriter {
@@ -82,7 +82,7 @@ class BatchWriter {
     std::optional<Time> fills_until;
   };
   /// The piece's shares and packets are made from `samples`.
-  void add(const Piece& piece, std::span<const ingest::Sample> samples, const Quota& quota);
+  void add(const SamplePiece& piece, std::span<const Sample> samples, const Quota& quota);
   /// Those of several batches may be joined.
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
 
@@ -95,8 +95,8 @@ class BatchWriter {
 /// Leaves out the batches that cannot be dated, since they are of another era. Throws Error if it cannot read them.
 std::vector<Batch> read_batches(std::string_view bytes, const CommonTime& common);
 
-std::string write_wishes(std::span<const Interest> wishes, const CommonTime& common);
+std::string write_wishes(std::span<const SampleInterest> wishes, const CommonTime& common);
 /// A wish that cannot be dated is for the traffic from `now` on. Throws Error if it cannot read them.
-std::vector<Interest> read_wishes(std::string_view text, const CommonTime& common, Time now);
+std::vector<SampleInterest> read_wishes(std::string_view text, const CommonTime& common, Time now);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

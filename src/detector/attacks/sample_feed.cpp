@@ -4,7 +4,7 @@
 #include <ranges>
 #include <utility>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -24,8 +24,8 @@ constexpr Duration kFlowLasts = seconds(20);
 constexpr Duration kLongestTurn = milliseconds(500);
 
 /// What the proof of bans may rest on: the traffic since `from`, in spans that hold it whatever the clocks' error.
-act::SampledTraffic evidence_in(const act::SampledTraffic& traffic, Time from, Duration error) {
-  act::SampledTraffic evidence = traffic;
+SampledTraffic evidence_in(const SampledTraffic& traffic, Time from, Duration error) {
+  SampledTraffic evidence = traffic;
   std::erase_if(evidence.shares, [from](const auto& share) { return share.span.end <= from; });
   std::erase_if(evidence.samples, [from](const auto& sample) { return sample.time <= from; });
   for (auto& [address, span, delay] : evidence.shares) {
@@ -86,7 +86,7 @@ void SampleFeed::take(Batch batch, Time now) {
     }
     ++ingress.breaks;
   }
-  for (Piece& piece : batch.pieces) {
+  for (SamplePiece& piece : batch.pieces) {
     Flow& flow = flow_of(piece.subject, now);
     Stream& stream = flow.streams[batch.ingress];
     const Time lost_from = stream.breaks == ingress.breaks || stream.until == Time{} ? piece.from : stream.until;
@@ -103,10 +103,10 @@ void SampleFeed::take(Batch batch, Time now) {
   ingress.has_input = true;
 }
 
-void SampleFeed::give(const detect::Alert& alert, act::Inquiry& inquiry, Time now) {
+void SampleFeed::give(const Alert& alert, Inquiry& inquiry, Time now) {
   Flow& flow = flow_of(alert.subject(), now);
   for (const auto& delivery : std::exchange(flow.unread[kProof], {})) {
-    const act::SampledTraffic evidence = evidence_in(delivery->piece.traffic, inquiry.heard_from(), delivery->error);
+    const SampledTraffic evidence = evidence_in(delivery->piece.traffic, inquiry.heard_from(), delivery->error);
     const auto is_victims = [&](const auto& share) { return share.address && inquiry.is_victim(*share.address); };
     const auto of_victims = static_cast<std::uint32_t>(std::ranges::count_if(evidence.shares, is_victims));
     const bool has_unlisted = std::ranges::any_of(evidence.shares, [](const auto& share) { return !share.address; });
@@ -120,7 +120,7 @@ void SampleFeed::give(const detect::Alert& alert, act::Inquiry& inquiry, Time no
   wish_for_the_missing(alert, flow, now);
 }
 
-void SampleFeed::give(const detect::Alert& alert, Chronicle& chronicle, Time now) {
+void SampleFeed::give(const Alert& alert, Chronicle& chronicle, Time now) {
   Flow& flow = flow_of(alert.subject(), now);
   for (std::uint16_t id = 0; id < replicas(); ++id) {
     if (const auto dropped = std::exchange(flow.streams[id].dropped, {})) {
@@ -145,16 +145,16 @@ void SampleFeed::give(const detect::Alert& alert, Chronicle& chronicle, Time now
   wish_for_the_missing(alert, flow, now);
 }
 
-void SampleFeed::wish(const detect::Alert& alert, std::uint16_t ingress, Flow& flow, Time now) {
-  if (std::vector<Interest>& wishes = wishes_[ingress]; wishes.size() < kMostWishes) {
-    Interest& wish = wishes.emplace_back(Interest::of(alert, ingress));
+void SampleFeed::wish(const Alert& alert, std::uint16_t ingress, Flow& flow, Time now) {
+  if (std::vector<SampleInterest>& wishes = wishes_[ingress]; wishes.size() < kMostWishes) {
+    SampleInterest& wish = wishes.emplace_back(SampleInterest::of(alert, ingress));
     wish.since = std::max(std::min(wish.since, flow.recorded_since), now - kPatience);
     wish.more_shares = flow.streams[ingress].more_shares;
     flow.streams[ingress].next_wish = now + kBetweenWishes;
   }
 }
 
-void SampleFeed::wish_for_the_missing(const detect::Alert& alert, Flow& flow, Time now) {
+void SampleFeed::wish_for_the_missing(const Alert& alert, Flow& flow, Time now) {
   for (std::uint16_t id = 0; id < replicas() && now >= alert.started + kBeforeWish; ++id) {
     const Ingress& ingress = ingresses_[id];
     const Stream& stream = flow.streams[id];
@@ -182,7 +182,7 @@ Time SampleFeed::heard_until(Subject subject, std::uint16_t ingress) const {
   return flow == flows_.end() ? Time{} : heard_until(flow->second, ingress);
 }
 
-SampleFeed::Laggard SampleFeed::laggard(const detect::Alert& alert, Time now) const {
+SampleFeed::Laggard SampleFeed::laggard(const Alert& alert, Time now) const {
   Laggard furthest{.heard_until = now};
   const auto flow = flows_.find(alert.subject());
   for (std::uint16_t id = 0; id < replicas(); ++id) {
@@ -195,7 +195,7 @@ SampleFeed::Laggard SampleFeed::laggard(const detect::Alert& alert, Time now) co
   return furthest;
 }
 
-bool SampleFeed::awaits_packets(const detect::Alert& alert) const {
+bool SampleFeed::awaits_packets(const Alert& alert) const {
   const auto is_awaited = [&](std::uint16_t id) { return heard_until(alert.subject(), id) < alert.last_over; };
   return std::ranges::any_of(alert.ingresses, is_awaited, &IngressShare::replica);
 }
@@ -205,4 +205,4 @@ bool SampleFeed::is_crowded(Subject subject) const {
   return flow != flows_.end() && flow->second.is_crowded;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

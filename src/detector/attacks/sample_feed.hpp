@@ -16,7 +16,7 @@
 #include "detector/attacks/chronicle.hpp"
 #include "detector/attacks/sample_batch.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Hands each piece once to the proof of bans and once to the records, and knows how far each ingress has been heard.
 /// A piece that comes before this actor's own flag waits for that.
@@ -30,10 +30,10 @@ class SampleFeed {
   void take(Batch batch, Time now);
 
   /// Both also wish for the samples of each ingress that does not send them.
-  void give(const detect::Alert& alert, act::Inquiry& inquiry, Time now);
-  void give(const detect::Alert& alert, Chronicle& chronicle, Time now);
+  void give(const Alert& alert, Inquiry& inquiry, Time now);
+  void give(const Alert& alert, Chronicle& chronicle, Time now);
   /// By ingress, what it is to be asked for now.
-  std::map<std::uint16_t, std::vector<Interest>> take_wishes() { return std::exchange(wishes_, {}); }
+  std::map<std::uint16_t, std::vector<SampleInterest>> take_wishes() { return std::exchange(wishes_, {}); }
 
   /// All that the ingress read of the subject's traffic by then has come. It is zero if nothing has, and the
   /// latest time for a replica with no input.
@@ -43,9 +43,9 @@ class SampleFeed {
     Time heard_until;
   };
   /// Of the ingresses that the alert names, and the others that are not silent, the one that is furthest behind.
-  [[nodiscard]] Laggard laggard(const detect::Alert& alert, Time now) const;
+  [[nodiscard]] Laggard laggard(const Alert& alert, Time now) const;
   /// Whether an ingress that carried the alert's flood has yet to give its last packets.
-  [[nodiscard]] bool awaits_packets(const detect::Alert& alert) const;
+  [[nodiscard]] bool awaits_packets(const Alert& alert) const;
   /// Proved victims leave some ingress too little room to name the next ones.
   [[nodiscard]] bool is_crowded(Subject subject) const;
 
@@ -71,7 +71,7 @@ class SampleFeed {
     std::optional<std::pair<Time, Time>> dropped;
   };
   struct Delivery {
-    Piece piece;
+    SamplePiece piece;
     Duration error{};
     Time arrived;
     /// The traffic from then until the piece's start is lost.
@@ -93,16 +93,16 @@ class SampleFeed {
   [[nodiscard]] std::uint16_t replicas() const { return static_cast<std::uint16_t>(ingresses_.size()); }
   Flow& flow_of(Subject subject, Time now);
   [[nodiscard]] Time heard_until(const Flow& flow, std::uint16_t ingress) const;
-  void wish(const detect::Alert& alert, std::uint16_t ingress, Flow& flow, Time now);
-  void wish_for_the_missing(const detect::Alert& alert, Flow& flow, Time now);
+  void wish(const Alert& alert, std::uint16_t ingress, Flow& flow, Time now);
+  void wish_for_the_missing(const Alert& alert, Flow& flow, Time now);
 
   std::vector<Ingress> ingresses_;
   std::map<Subject, Flow> flows_;
-  std::map<std::uint16_t, std::vector<Interest>> wishes_;
+  std::map<std::uint16_t, std::vector<SampleInterest>> wishes_;
   Time followed_;
   Time next_tidy_;
   /// An ingress whose samples end before this time is no longer waited for.
   Time deadline_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 #include <ranges>
 #include <system_error>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kCallsAtOnce = 64;
@@ -46,7 +46,7 @@ std::vector<std::uint16_t> SampleHost::ingresses() const {
 
 SamplePusher::SamplePusher(std::uint16_t id, SampleHost host,
                            std::function<std::shared_ptr<const Configuration>()> configuration,
-                           std::function<const ingest::Sampler*()> sampler)
+                           std::function<const PacketSampler*()> sampler)
     : id_(id),
       host_(std::move(host)),
       configuration_(std::move(configuration)),
@@ -60,20 +60,20 @@ SamplePusher::~SamplePusher() {
   thread_.join();
 }
 
-void SamplePusher::on_alert(const detect::Alert& alert) {
+void SamplePusher::on_alert(const Alert& alert) {
   if (sampler_() != nullptr) {
-    mail_.post(alert, {Interest::of(alert, id_), alert.active()});
+    mail_.post(alert, {SampleInterest::of(alert, id_), alert.active()});
   }
 }
 
-Response SamplePusher::take_wishes(const Request& request) try {
-  const std::vector<Interest> wishes = read_wishes(request.body, host_.common_time(), Clock::now());
+HttpResponse SamplePusher::take_wishes(const Request& request) try {
+  const std::vector<SampleInterest> wishes = read_wishes(request.body, host_.common_time(), Clock::now());
   const std::scoped_lock lock(mutex_);
-  for (const Interest& wish : wishes) {
+  for (const SampleInterest& wish : wishes) {
     sender_.wish(wish, Clock::now());
   }
   mail_.wake();
-  return Response::json(Json::object());
+  return HttpResponse::json(Json::object());
 } catch (const Error& error) {
   throw HttpError(http_status::kMalformed, error.what());
 }
@@ -118,4 +118,4 @@ void SamplePusher::deliver(std::uint16_t actor) {
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -15,7 +15,7 @@
 #include "detector/attacks/sample_sender.hpp"
 #include "detector/http/peers.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Has at most one call under way to each replica, so that one that is slow or far holds up no other. For one thread.
 class Couriers {
@@ -30,7 +30,7 @@ class Couriers {
 
 /// What both ends of the samples' way need of their replica.
 struct SampleHost {
-  Peers peers;
+  HttpPeers peers;
   std::function<CommonTime()> common_time;
   /// False for a replica that is known to have no input.
   std::function<bool(std::uint16_t)> may_have_input;
@@ -44,7 +44,7 @@ class SamplePusher {
  public:
   /// `sampler` gives null until the replica has an input.
   SamplePusher(std::uint16_t id, SampleHost host, std::function<std::shared_ptr<const Configuration>()> configuration,
-               std::function<const ingest::Sampler*()> sampler);
+               std::function<const PacketSampler*()> sampler);
   SamplePusher(const SamplePusher&) = delete;
   SamplePusher& operator=(const SamplePusher&) = delete;
   SamplePusher(SamplePusher&&) = delete;
@@ -52,9 +52,9 @@ class SamplePusher {
   ~SamplePusher();
 
   /// For DetectorOptions::on_alert. Only queues the alert, and is for one thread at a time.
-  void on_alert(const detect::Alert& alert);
+  void on_alert(const Alert& alert);
   /// For kWishesPath.
-  Response take_wishes(const Request& request);
+  HttpResponse take_wishes(const Request& request);
 
  private:
   void run();
@@ -63,9 +63,9 @@ class SamplePusher {
   std::uint16_t id_;
   SampleHost host_;
   std::function<std::shared_ptr<const Configuration>()> configuration_;
-  std::function<const ingest::Sampler*()> sampler_;
+  std::function<const PacketSampler*()> sampler_;
   /// With whether the flag is up.
-  AlertMail<std::pair<Interest, bool>> mail_;
+  AlertMail<std::pair<SampleInterest, bool>> mail_;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   SampleSender sender_;
@@ -73,4 +73,4 @@ class SamplePusher {
   std::thread thread_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

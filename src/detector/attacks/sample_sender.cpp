@@ -9,11 +9,9 @@
 #include "detector/inputs/target_counter.hpp"
 #include "detector/prefixes/matcher.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Address;
-using ingest::Sample;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
@@ -55,13 +53,13 @@ constexpr std::size_t kBytesInCall = std::size_t{1} << 20U;
 
 /// For each key, whether it counts toward the sum of that name.
 std::vector<bool> members_of(const std::string& name, const Configuration& configuration) {
-  const act::Group* group = configuration.rules.policy.groups.named(name);
+  const Group* group = configuration.rules.policy.groups.named(name);
   if (group == nullptr) {
     return {};
   }
   std::vector<bool> is_member(configuration.table->keys());
   const auto mark = [&](const auto& prefixes, bool counts) {
-    for (const ingest::Prefix& prefix : prefixes) {
+    for (const Prefix& prefix : prefixes) {
       std::ranges::for_each(configuration.table->keys_within(prefix), [&](Key key) { is_member[raw(key)] = counts; });
     }
   };
@@ -78,10 +76,10 @@ class Sorter {
         rules_(&configuration.rules.policy.targets),
         table_(configuration.table.get()) {}
 
-  void add(std::size_t place, const Interest& interest) {
+  void add(std::size_t place, const SampleInterest& interest) {
     if (interest.target) {
-      if (const act::TargetRule* const rule = rules_->find(interest.target.limit)) {
-        targets_.emplace(ingest::prefix_of(interest.target), std::pair(place, rule));
+      if (const TargetPolicy* const rule = rules_->find(interest.target.limit)) {
+        targets_.emplace(prefix_of(interest.target), std::pair(place, rule));
         lengths_.insert(interest.target.length);
       }
     } else if (interest.sum.empty()) {
@@ -101,16 +99,16 @@ class Sorter {
         put_in(place, sample.since);
       }
     }
-    if (targets_.empty() || sample.key == ingest::kNoKey) {
+    if (targets_.empty() || sample.key == kNoKey) {
       return;
     }
     const Address destination = sample.destination();
     for (const unsigned length : lengths_) {
       const auto [first, last] = targets_.equal_range({destination, length});
       for (const auto& [place, rule] : std::ranges::subrange(first, last) | std::views::values) {
-        const ingest::KindFit fit = rule->match.fit(sample.fields);
-        if (fit >= ingest::KindFit::kSeeming && !has_narrower_target(destination, length, rule)) {
-          put_in(place, fit == ingest::KindFit::kSure ? sample.since : Time{});
+        const KindFit fit = rule->match.fit(sample.fields);
+        if (fit >= KindFit::kSeeming && !has_narrower_target(destination, length, rule)) {
+          put_in(place, fit == KindFit::kSure ? sample.since : Time{});
         }
       }
     }
@@ -118,7 +116,7 @@ class Sorter {
 
  private:
   /// A narrower tracked prefix takes its addresses out of a target, and so does a narrower group with its own limit.
-  [[nodiscard]] bool has_narrower_target(const Address& address, unsigned length, const act::TargetRule* rule) const {
+  [[nodiscard]] bool has_narrower_target(const Address& address, unsigned length, const TargetPolicy* rule) const {
     if (length == address.width()) {
       return false;
     }
@@ -128,15 +126,15 @@ class Sorter {
   }
 
   const Configuration* configuration_;
-  const act::TargetRules* rules_;
-  const ingest::PrefixTable* table_;
+  const TargetRules* rules_;
+  const PrefixTable* table_;
   absl::flat_hash_map<Key, std::size_t> keys_;
   std::vector<std::pair<std::size_t, std::vector<bool>>> sums_;
-  std::multimap<ingest::Prefix, std::pair<std::size_t, const act::TargetRule*>> targets_;
+  std::multimap<Prefix, std::pair<std::size_t, const TargetPolicy*>> targets_;
   std::set<unsigned> lengths_;
 };
 
-BatchWriter::Quota quota_for(const Interest& interest, std::size_t subjects, const SampleSender::Source& source) {
+BatchWriter::Quota quota_for(const SampleInterest& interest, std::size_t subjects, const SampleSender::Source& source) {
   const std::size_t ingresses = std::max<std::size_t>(source.ingresses, 1);
   const std::size_t shares = std::clamp(kSharesInAll / subjects / ingresses, kLeastShares, source.shares);
   return {std::min(source.configuration->rules.actions.confirm / kSlicesInPeriod, kLongestSlice),
@@ -147,7 +145,7 @@ BatchWriter::Quota quota_for(const Interest& interest, std::size_t subjects, con
 
 }  // namespace
 
-SampleSender::Stream* SampleSender::open(const Interest& interest, Time now) {
+SampleSender::Stream* SampleSender::open(const SampleInterest& interest, Time now) {
   if (streams_.size() >= kMostSubjects && !streams_.contains(interest.subject)) {
     return nullptr;
   }
@@ -164,14 +162,14 @@ SampleSender::Stream* SampleSender::open(const Interest& interest, Time now) {
   return &stream;
 }
 
-void SampleSender::flag(const Interest& interest, bool is_up, Time now) {
+void SampleSender::flag(const SampleInterest& interest, bool is_up, Time now) {
   if (Stream* const stream = open(interest, now)) {
     stream->is_flagged = is_up;
     stream->lasts_until = std::max(stream->lasts_until, now + kAfterFlag);
   }
 }
 
-void SampleSender::wish(const Interest& interest, Time now) {
+void SampleSender::wish(const SampleInterest& interest, Time now) {
   if (Stream* const stream = open(interest, now)) {
     stream->must_show = true;
     stream->lasts_until = std::max(stream->lasts_until, now + kWishLasts);
@@ -215,8 +213,8 @@ std::string SampleSender::pack(const Source& source, Time now) {
       }
     });
   };
-  const ingest::Sampler::Range kept =
-      source.sampler != nullptr ? source.sampler->visit(earliest, collect) : ingest::Sampler::Range{Time{}, now};
+  const PacketSampler::Range kept =
+      source.sampler != nullptr ? source.sampler->visit(earliest, collect) : PacketSampler::Range{Time{}, now};
   BatchWriter batch({ingress_, run_, ++batches_, kept.until}, source.common);
   for (auto& [stream, samples] : sorted) {
     const Subject subject = stream->interest.subject;
@@ -271,4 +269,4 @@ void SampleSender::forget(std::span<const std::uint16_t> actors, Time now) {
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/attacks/sample_batch.hpp"
 #include "detector/config/configuration.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// While a subject is flagged, it cuts that subject's samples into batches. No sample is in two of them. Every actor
 /// gets the same batches in the same order, so all have the same evidence, however late they get it.
@@ -20,13 +20,13 @@ class SampleSender {
   SampleSender(std::uint16_t ingress, std::uint64_t run) : ingress_(ingress), run_(run) {}
 
   /// This node's own flag has gone up or down.
-  void flag(const Interest& interest, bool is_up, Time now);
+  void flag(const SampleInterest& interest, bool is_up, Time now);
   /// An actor lacks these samples, as when this node has missed the flag.
-  void wish(const Interest& interest, Time now);
+  void wish(const SampleInterest& interest, Time now);
 
   struct Source {
     /// Null if it has no input.
-    const ingest::Sampler* sampler = nullptr;
+    const PacketSampler* sampler = nullptr;
     const Configuration* configuration = nullptr;
     /// Without it, nothing can be dated, and no batch is made.
     CommonTime common;
@@ -54,7 +54,7 @@ class SampleSender {
 
  private:
   struct Stream {
-    Interest interest;
+    SampleInterest interest;
     Time sent_until;
     bool has_begun = false;
     /// The next batch has a piece of it, even with no traffic.
@@ -69,7 +69,7 @@ class SampleSender {
   };
 
   /// Null if there are too many.
-  Stream* open(const Interest& interest, Time now);
+  Stream* open(const SampleInterest& interest, Time now);
   std::string pack(const Source& source, Time now);
 
   std::uint16_t ingress_;
@@ -90,4 +90,4 @@ class SampleSender {
   std::map<std::uint16_t, std::uint64_t> taken_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 inline constexpr std::size_t kLongestReason = 200;
 
@@ -29,4 +29,4 @@ struct Author {
   }
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

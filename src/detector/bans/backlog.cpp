@@ -2,24 +2,24 @@
 
 #include <algorithm>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// Whether the line changes what the board says was last written.
-bool follows(const Notification& line, const Board& board) {
-  const Record* const told = board.find(line.record.subject);
+bool follows(const Notification& line, const BanBoard& board) {
+  const OutputRecord* const told = board.find(line.record.subject);
   return line.record.on != (told != nullptr && told->on);
 }
 
 }  // namespace
 
-const Record* Backlog::last(const Subject& subject, const Board& board) const {
+const OutputRecord* Backlog::last(const BanSubject& subject, const BanBoard& board) const {
   const auto lines = owed_.find(subject);
   return lines == owed_.end() ? board.find(subject) : &lines->second.back().record;
 }
 
-std::vector<Record> Backlog::lasts() const {
-  std::vector<Record> records;
+std::vector<OutputRecord> Backlog::lasts() const {
+  std::vector<OutputRecord> records;
   records.reserve(owed_.size());
   for (const auto& [subject, lines] : owed_) {
     records.push_back(lines.back().record);
@@ -44,11 +44,11 @@ void Backlog::add(Notification line) {
   }
 }
 
-void Backlog::settle(const Board& board, bool leads) {
+void Backlog::settle(const BanBoard& board, bool leads) {
   for (auto next = owed_.begin(); next != owed_.end();) {
     std::list<Notification>& lines = next->second;
     const std::size_t before = lines.size();
-    const Record* const told = board.find(next->first);
+    const OutputRecord* const told = board.find(next->first);
     const auto is_told = [told](const Notification& it) { return told != nullptr && it.record.action == told->action; };
     if (const auto written = std::ranges::find_if(lines, is_told); written != lines.end()) {
       lines.erase(lines.begin(), std::next(written));
@@ -64,13 +64,13 @@ void Backlog::settle(const Board& board, bool leads) {
   }
 }
 
-void Backlog::note_id(const Record& line) {
+void Backlog::note_id(const OutputRecord& line) {
   if (const auto lines = owed_.find(line.subject); lines != owed_.end() && lines->second.front().record.on == line.on) {
     lines->second.front().record.action = line.action;
   }
 }
 
-std::vector<Notification> Backlog::overtaken(const Board& board, std::size_t most) const {
+std::vector<Notification> Backlog::overtaken(const BanBoard& board, std::size_t most) const {
   std::vector<Notification> firsts;
   for (const auto& [subject, lines] : owed_) {
     if (lines.size() > 1 && follows(lines.front(), board) && firsts.size() < most) {
@@ -80,9 +80,9 @@ std::vector<Notification> Backlog::overtaken(const Board& board, std::size_t mos
   return firsts;
 }
 
-bool Backlog::is_overtaken(const Subject& subject) const {
+bool Backlog::is_overtaken(const BanSubject& subject) const {
   const auto lines = owed_.find(subject);
   return lines != owed_.end() && lines->second.size() > 1;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -12,17 +12,17 @@
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A prefix, or else the sum of a group, which gives only JSON lines.
-struct Target {
-  std::optional<ingest::Prefix> prefix;
+struct BanTarget {
+  std::optional<Prefix> prefix;
   std::string group;
-  friend auto operator<=>(const Target&, const Target&) = default;
+  friend auto operator<=>(const BanTarget&, const BanTarget&) = default;
 };
 
 struct Route {
-  ingest::Prefix prefix;
+  Prefix prefix;
   /// Set for a Flowspec rule, which drops only this traffic. Empty for a blackhole or a diversion.
   std::optional<TrafficKind> filter;
   friend auto operator<=>(const Route&, const Route&) = default;
@@ -30,7 +30,7 @@ struct Route {
 
 /// A ban that is in force, with those of its routes that a speaker has accepted.
 struct Ban {
-  ingest::Prefix prefix;
+  Prefix prefix;
   bool by_hand = false;
   bool blackholed = false;
   std::vector<TrafficKind> filters;
@@ -43,20 +43,20 @@ struct Ban {
   bool diverted = false;
   Author author;
   /// The prefix that its order names, which a response may have widened or divided.
-  std::optional<ingest::Prefix> ordered;
+  std::optional<Prefix> ordered;
   /// False while its flood's ingresses are not heard, so that nothing shows whether the flood goes on.
   bool is_confirmed = true;
 };
 
 /// A prefix that no flood gets banned for a while.
 struct Exemption {
-  ingest::Prefix prefix;
+  Prefix prefix;
   Time started;
   Time ends;
   bool is_over_limit = false;
   Author author;
   /// A wider prefix that is over its limit, and is not banned for this one's sake.
-  std::optional<ingest::Prefix> spares;
+  std::optional<Prefix> spares;
 };
 
 /// A ban by hand that is out of force.
@@ -74,4 +74,4 @@ struct BanList {
   bool is_fresh = false;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -4,15 +4,15 @@
 #include <set>
 #include <tuple>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// An ingress that comes and goes twice a second for ten minutes gives each of four actors a quarter of these.
 constexpr std::size_t kMostSpells = 4800;
 
-Record joined(const Record& a, const Record& b) {
-  Record record = a.stamp >= b.stamp ? a : b;
-  const Record& earlier = a.stamp >= b.stamp ? b : a;
+OutputRecord joined(const OutputRecord& a, const OutputRecord& b) {
+  OutputRecord record = a.stamp >= b.stamp ? a : b;
+  const OutputRecord& earlier = a.stamp >= b.stamp ? b : a;
   if (earlier.runner && earlier.on != record.on && earlier.history.contains(*earlier.runner) &&
       record.history[*earlier.runner] < earlier.history.at(*earlier.runner)) {
     record.unseen_until = std::max(record.unseen_until, std::optional(earlier.until));
@@ -28,15 +28,15 @@ Record joined(const Record& a, const Record& b) {
 }
 
 // Times move a little on their way between actors, which is no news.
-bool same(const Record& a, const Record& b) {
+bool same(const OutputRecord& a, const OutputRecord& b) {
   return a.stamp == b.stamp && a.on == b.on && a.history == b.history && a.in_doubt == b.in_doubt;
 }
 
 }  // namespace
 
-void Board::merge(Record record, std::uint64_t source) {
-  const Subject subject = record.subject;
-  const Record* const own = records_.find(subject);
+void BanBoard::merge(OutputRecord record, std::uint64_t source) {
+  const BanSubject subject = record.subject;
+  const OutputRecord* const own = records_.find(subject);
   // One that was pruned would go round the actors, since each would take it for new.
   if (own == nullptr && !record.is_open() && record.stamp < kept_from_[subject.kind]) {
     return;
@@ -45,7 +45,7 @@ void Board::merge(Record record, std::uint64_t source) {
     return;
   }
   if (own != nullptr) {
-    const Record offered = std::exchange(record, joined(*own, record));
+    const OutputRecord offered = std::exchange(record, joined(*own, record));
     if (same(record, *own)) {
       return;
     }
@@ -56,7 +56,7 @@ void Board::merge(Record record, std::uint64_t source) {
 }
 
 // What pruning would drop is not taken in either, or it would go round the actors.
-void Board::merge(Leases offered, Time now, std::uint64_t source) {
+void BanBoard::merge(Leases offered, Time now, std::uint64_t source) {
   for (Spell& spell : offered.spells) {
     const std::uint64_t number = spell.number;
     if (const Spell* own = spells_.find(number); own != nullptr ? own->stamp < spell.stamp : spell.kept_until >= now) {
@@ -76,42 +76,42 @@ void Board::merge(Leases offered, Time now, std::uint64_t source) {
   }
 }
 
-void Board::merge(const OrderSet& orders) {
+void BanBoard::merge(const OrderSet& orders) {
   if (orders_.merge(orders)) {
     note_new_orders();
   }
 }
 
-void Board::change_orders(const std::function<void(OrderSet&)>& change) {
+void BanBoard::change_orders(const std::function<void(OrderSet&)>& change) {
   change(orders_);
   note_new_orders();
 }
 
-void Board::mark_caught_up() {
+void BanBoard::mark_caught_up() {
   if (!std::exchange(is_caught_up_, true)) {
     note_new_orders();
     caught_up_serial_ = orders_serial_;
   }
 }
 
-void Board::note_new_orders() {
+void BanBoard::note_new_orders() {
   latest_stamp_ = std::max(latest_stamp_, orders_.latest_stamp());
   orders_serial_ = ++serial_;
   ++revision_;
 }
 
-const Hearing& Board::hearing() const {
+const Hearing& BanBoard::hearing() const {
   if (!hearing_) {
     hearing_.emplace(spells_.changes(0, serial_, {}));
   }
   return *hearing_;
 }
 
-bool Board::is_over(const Lease& lease, Time now) const {
+bool BanBoard::is_over(const Lease& lease, Time now) const {
   return now > lease.latest_end() || hearing().has_run_out(lease);
 }
 
-void Board::prune_leases(Time now) {
+void BanBoard::prune_leases(Time now) {
   revision_ += leases_.erase_if([&](const Lease& it) { return is_over(it, now); });
   make_room(now);
   // Without its oldest spells, a lease only lasts longer.
@@ -124,11 +124,11 @@ void Board::prune_leases(Time now) {
   }
 }
 
-void Board::make_room(Time now) {
+void BanBoard::make_room(Time now) {
   // For each target: whether its flood goes on, and its size.
-  std::vector<std::tuple<bool, double, const Target*>> ranks;
+  std::vector<std::tuple<bool, double, const BanTarget*>> ranks;
   for (const Lease& lease : leases()) {
-    if (ranks.empty() || *std::get<const Target*>(ranks.back()) != lease.remedy.target) {
+    if (ranks.empty() || *std::get<const BanTarget*>(ranks.back()) != lease.remedy.target) {
       ranks.emplace_back(false, 0, &lease.remedy.target);
     }
     auto& [goes_on, size, target] = ranks.back();
@@ -141,7 +141,7 @@ void Board::make_room(Time now) {
   }
   std::ranges::stable_sort(ranks, {},
                            [](const auto& it) { return std::pair(std::get<bool>(it), std::get<double>(it)); });
-  std::set<Target> dropped;
+  std::set<BanTarget> dropped;
   for (const auto& [goes_on, size, target] : std::span(ranks).first(ranks.size() - kMostBanned)) {
     if (!goes_on) {
       dropped.insert(*target);
@@ -150,23 +150,23 @@ void Board::make_room(Time now) {
   revision_ += leases_.erase_if([&](const Lease& it) { return dropped.contains(it.remedy.target); });
 }
 
-void Board::prune() {
+void BanBoard::prune() {
   for (const RecordKind kind : {RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine}) {
     if (const std::optional<std::uint64_t> oldest = oldest_to_keep(kind)) {
       kept_from_[kind] = *oldest;
       records_.erase_if(
-          [&](const Record& it) { return it.subject.kind == kind && !it.is_open() && it.stamp < *oldest; });
+          [&](const OutputRecord& it) { return it.subject.kind == kind && !it.is_open() && it.stamp < *oldest; });
     }
   }
 }
 
-std::optional<std::uint64_t> Board::oldest_to_keep(RecordKind kind) const {
+std::optional<std::uint64_t> BanBoard::oldest_to_keep(RecordKind kind) const {
   constexpr std::size_t kMostOff = kMostKeptOff + kMostKeptOff / 10;
   if (size() <= kMostOff) {
     return std::nullopt;
   }
   std::vector<std::uint64_t> stamps;
-  for (const Record& record : of(kind)) {
+  for (const OutputRecord& record : of(kind)) {
     if (!record.is_open()) {
       stamps.push_back(record.stamp);
     }
@@ -178,7 +178,8 @@ std::optional<std::uint64_t> Board::oldest_to_keep(RecordKind kind) const {
   return *(stamps.end() - kMostKeptOff);
 }
 
-Board::Changes Board::changes(std::uint64_t serial, std::size_t most, std::optional<std::uint64_t> skipped) const {
+BanBoard::Changes BanBoard::changes(std::uint64_t serial, std::size_t most,
+                                    std::optional<std::uint64_t> skipped) const {
   const std::uint64_t up_to = std::min({serial_, records_.reach(serial, most, skipped),
                                         leases_.reach(serial, most, skipped), spells_.reach(serial, most, skipped)});
   return {records_.changes(serial, up_to, skipped),
@@ -186,4 +187,4 @@ Board::Changes Board::changes(std::uint64_t serial, std::size_t most, std::optio
           up_to};
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -19,7 +19,7 @@
 #include "detector/bans/slots.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// The numbers are stored and sent. The old kinds are those of releases before 0.7.0, and no board holds them.
 enum class RecordKind : std::uint8_t {
@@ -33,19 +33,19 @@ enum class RecordKind : std::uint8_t {
   kOldUnbanOfAll = 7,
 };
 
-struct Subject {
+struct BanSubject {
   RecordKind kind = RecordKind::kScript;
-  Target target;
+  BanTarget target;
   /// For the line of a Flowspec route.
   std::optional<TrafficKind> filter;
   /// The digest of an output's path. The path itself is not shared, or a message could name a program.
   std::uint64_t name = 0;
-  friend auto operator<=>(const Subject&, const Subject&) = default;
+  friend auto operator<=>(const BanSubject&, const BanSubject&) = default;
 };
 
 /// What one output was last told of one ban or route. The one with the later stamp wins.
-struct Record {
-  Subject subject;
+struct OutputRecord {
+  BanSubject subject;
   std::uint64_t stamp = 0;
   bool on = false;
   /// The stamp of the first of these runs of a script.
@@ -83,7 +83,7 @@ struct Record {
   }
 };
 
-class Board {
+class BanBoard {
  public:
   /// Of each kind, this many records that are off are kept, to overrule an actor that returns with an old board.
   static constexpr std::size_t kMostKeptOff = 10'000;
@@ -92,13 +92,13 @@ class Board {
   static constexpr std::size_t kMostBanned = 4096;
 
   struct Changes {
-    std::vector<Record> records;
+    std::vector<OutputRecord> records;
     Leases leases;
     /// The serial that they reach.
     std::uint64_t up_to = 0;
   };
 
-  void merge(Record record, std::uint64_t source = 0);
+  void merge(OutputRecord record, std::uint64_t source = 0);
   void merge(Leases offered, Time now, std::uint64_t source = 0);
   /// Drops the oldest records that are off.
   void prune();
@@ -112,19 +112,19 @@ class Board {
   /// Raises serial(), for news that is no record.
   void touch() { ++serial_; }
 
-  [[nodiscard]] const Record* find(const Subject& subject) const { return records_.find(subject); }
+  [[nodiscard]] const OutputRecord* find(const BanSubject& subject) const { return records_.find(subject); }
   /// In order of subject.
   [[nodiscard]] auto of(RecordKind kind) const {
     return records_.between({kind}, {static_cast<RecordKind>(raw(kind) + 1)});
   }
   /// What every script, or every file of lines, was told of the target's ban.
-  [[nodiscard]] auto of(RecordKind kind, const Target& target) const {
+  [[nodiscard]] auto of(RecordKind kind, const BanTarget& target) const {
     return records_.between({kind, target}, {kind, target, TrafficKind{}});
   }
   [[nodiscard]] const Lease* find(const Lease::Key& key) const { return leases_.find(key); }
   /// In order of target.
   [[nodiscard]] auto leases() const { return leases_.all(); }
-  [[nodiscard]] auto leases_of(const Target& target) const {
+  [[nodiscard]] auto leases_of(const BanTarget& target) const {
     return leases_.between({target, 0}, {target, kLastStamp});
   }
   [[nodiscard]] auto spells() const { return spells_.all(); }
@@ -154,9 +154,9 @@ class Board {
 
   OrderSet orders_;
   bool is_caught_up_ = false;
-  Slots<Subject, Record> records_;
-  Slots<Lease::Key, Lease> leases_;
-  Slots<std::uint64_t, Spell> spells_;
+  SerialSlots<BanSubject, OutputRecord> records_;
+  SerialSlots<Lease::Key, Lease> leases_;
+  SerialSlots<std::uint64_t, Spell> spells_;
   /// Of the spells. Empty after each change of those.
   mutable std::optional<Hearing> hearing_;
   /// As of the last pruning, there were leases on kMostBanned targets.
@@ -170,4 +170,4 @@ class Board {
   std::uint64_t latest_stamp_ = 0;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "runtime/disk/file_keeper.hpp"
 #include "runtime/disk/folder.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kLeastOutdated = 1000;
@@ -39,7 +39,7 @@ std::uint64_t this_process() {
 }
 
 /// A line is a message to the actor's next life.
-std::string line_for(std::vector<Record> records, Leases leases, const Outputs& outputs,
+std::string line_for(std::vector<OutputRecord> records, Leases leases, const Outputs& outputs,
                      std::optional<OrderSet> orders = {}, bool follows_orders = false) {
   Message message;
   message.life = follows_orders ? this_process() : 0;
@@ -49,7 +49,7 @@ std::string line_for(std::vector<Record> records, Leases leases, const Outputs& 
   message.records = std::move(records);
   message.leases = std::move(leases);
   message.boot = this_boot();
-  for (const Record& record : message.records) {
+  for (const OutputRecord& record : message.records) {
     if (const auto output = outputs.find(record.subject.name); output != outputs.end()) {
       message.outputs.insert(*output);
     }
@@ -92,7 +92,7 @@ void date(Message& line) {
     line.old_wishes.clear();
   }
   const Time written = std::min(now - age, line.boot && !line.boot->empty() ? Time() : now);
-  for (Record& record : line.records) {
+  for (OutputRecord& record : line.records) {
     shift(record, written - line.sent);
   }
   for (OldWish& wish : line.old_wishes) {
@@ -158,7 +158,7 @@ void BoardFile::replace(Contents contents) {
   for (Lease& lease : leases.leases) {
     text += line_for({}, {.leases = {std::move(lease)}}, {});
   }
-  for (Record& record : records) {
+  for (OutputRecord& record : records) {
     text += line_for({std::move(record)}, {}, outputs);
   }
   FileKeeper::replace(path_, text);
@@ -201,8 +201,8 @@ Descriptor BoardFile::open_for_notes() const try {
   return {};
 }
 
-std::string BoardFile::note(const Notification& action, const Board& board) {
-  const Record& record = action.record;
+std::string BoardFile::note(const Notification& action, const BanBoard& board) {
+  const OutputRecord& record = action.record;
   const auto leases = board.leases_of(record.subject.target);
   Leases grounds{{leases.begin(), leases.end()}};
   std::ranges::copy_if(board.spells(), std::back_inserter(grounds.spells),
@@ -232,4 +232,4 @@ void BoardFile::sync() {
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

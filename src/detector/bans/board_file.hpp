@@ -10,7 +10,7 @@
 #include "detector/bans/message.hpp"
 #include "detector/bans/notification.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// With no folder, it keeps nothing. Methods throw Error with the cause.
 class BoardFile {
@@ -18,7 +18,7 @@ class BoardFile {
   explicit BoardFile(const std::filesystem::path& folder) : path_(folder.empty() ? folder : folder / "bans") {}
 
   struct Contents {
-    std::vector<Record> records;
+    std::vector<OutputRecord> records;
     Outputs outputs;
     std::optional<OrderSet> orders;
     /// As Coordinator's. It is read back only by the process that wrote it, in which a restore starts the node again.
@@ -42,7 +42,7 @@ class BoardFile {
   /// appends a record. Any thread may call them. The line is ahead of the rest of the file, so it also has the
   /// target's leases, or the spells by which they have run out, without which its reader would undo the action.
   [[nodiscard]] Descriptor open_for_notes() const;
-  [[nodiscard]] static std::string note(const Notification& action, const Board& board);
+  [[nodiscard]] static std::string note(const Notification& action, const BanBoard& board);
   void remove();
   /// Makes what was written outlast a loss of power.
   void sync();
@@ -54,4 +54,4 @@ class BoardFile {
   bool must_replace_ = false;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::string_view kField = R"(,"crc":")";
@@ -38,4 +38,4 @@ LineCheck take_checksum(std::string& line) {
   return LineCheck::kSound;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

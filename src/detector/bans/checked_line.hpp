@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Adds a last field, "crc", to the text of a JSON object that has other fields. Neither text has a line's end.
 std::string with_checksum(std::string object);
@@ -19,4 +19,4 @@ enum class LineCheck : std::uint8_t {
 /// Restores a sound line to what with_checksum() was given.
 LineCheck take_checksum(std::string& line);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 inline constexpr Duration kDefaultExemption = std::chrono::minutes(10);
 inline constexpr Duration kLongestOrder = std::chrono::days(365);
@@ -19,7 +19,7 @@ inline constexpr Duration kLongestOrder = std::chrono::days(365);
 struct Command {
   bool ban = false;
   /// Empty: resume every ban that a restore has suspended, or lift every ban.
-  std::optional<ingest::Prefix> prefix;
+  std::optional<Prefix> prefix;
   /// The same for each attempt at one order, so that a second attempt changes nothing, and ends as the first did.
   std::string request;
   /// For an unban, in place of kDefaultExemption. With it, a prefix that is exempt already only gets a new end.
@@ -40,9 +40,9 @@ struct CommandResult {
   /// After an unban, when the last exemption that holds the prefix ends, unless it has.
   std::optional<Time> exempt_until;
   /// What a ban with a response announces.
-  std::vector<ingest::Prefix> announced;
+  std::vector<Prefix> announced;
   /// With kUnconfirmed, the nodes that lack an order which is in force at the others, such as "replica 2".
   std::vector<std::string> lacking;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

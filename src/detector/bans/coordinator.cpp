@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "detector/bans/old_orders.hpp"
+#include "migrations/bans/old_orders.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 constexpr Duration kWaitForOrders = std::chrono::seconds(2);
 constexpr Duration kLongestReload = std::chrono::milliseconds(500);
@@ -43,11 +41,11 @@ void Coordinator::configure(Rules rules, Time now) {
   follow_rules(now);
 }
 
-void Coordinator::restore(std::vector<Record> records, Outputs outputs) {
+void Coordinator::restore(std::vector<OutputRecord> records, Outputs outputs) {
   outputs_.merge(outputs);
   board_.merge(convert_old_orders(records));
-  std::set<Subject> unnamed;
-  for (Record& record : records) {
+  std::set<BanSubject> unnamed;
+  for (OutputRecord& record : records) {
     // Releases up to 0.4.0 did not name the output.
     if (record.subject.name == 0) {
       record.subject.name = output_for(record.subject.kind);
@@ -62,9 +60,9 @@ void Coordinator::restore(std::vector<Record> records, Outputs outputs) {
   }
   board_.prune();
   // Nor did 0.4.0 mark the host that holds a ban, which is that of the last run.
-  for (const Subject& subject : unnamed) {
-    if (const Record* told = board_.find(subject); told != nullptr && told->on && !told->history.empty()) {
-      Record held = *told;
+  for (const BanSubject& subject : unnamed) {
+    if (const OutputRecord* told = board_.find(subject); told != nullptr && told->on && !told->history.empty()) {
+      OutputRecord held = *told;
       std::ranges::max_element(held.history, {}, [](const auto& run) { return run.second; })->second |= 1U;
       board_.merge(std::move(held));
     }
@@ -132,7 +130,7 @@ void Coordinator::follow_rules(Time now) {
     lessor_.add_waiting(with_proofs.emplace(plan(now).upheld));
   }
   crew_.set_rules(rules_.digest, rules_.has_read_prefixes, with_proofs ? *with_proofs : plan(now).upheld, now);
-  if (Crew::Dissent dissent = crew_.dissent(); dissent != dissent_) {
+  if (ActorCrew::Dissent dissent = crew_.dissent(); dissent != dissent_) {
     dissent_ = std::move(dissent);
     planned_at_.reset();
   }
@@ -163,7 +161,8 @@ std::vector<std::uint16_t> Coordinator::dissenters(Time now) const {
 }
 
 bool Coordinator::holds_bans() const {
-  return std::ranges::any_of(board_.of(RecordKind::kScript), [this](const Record& it) { return it.is_held_by(id_); });
+  return std::ranges::any_of(board_.of(RecordKind::kScript),
+                             [this](const OutputRecord& it) { return it.is_held_by(id_); });
 }
 
 std::optional<Time> Coordinator::time_of(std::uint64_t stamp, Time now) const {
@@ -173,8 +172,8 @@ std::optional<Time> Coordinator::time_of(std::uint64_t stamp, Time now) const {
 
 bool Coordinator::has_work() const {
   return !rules_.config.watch_only() || board_.orders().has_seen_any() || !board_.leases().empty() ||
-         std::ranges::any_of(kNotices,
-                             [&](RecordKind kind) { return std::ranges::any_of(board_.of(kind), &Record::is_open); });
+         std::ranges::any_of(
+             kNotices, [&](RecordKind kind) { return std::ranges::any_of(board_.of(kind), &OutputRecord::is_open); });
 }
 
 void Coordinator::prune_leases(Time now) {
@@ -208,7 +207,7 @@ std::size_t Coordinator::missing_routes(Time now) {
          std::ranges::count_if(plan(now).routes, [&](const auto& route) { return !is_accepted(route.second, now); });
 }
 
-const Lease* Coordinator::first_lease(const Target& target) const {
+const Lease* Coordinator::first_lease(const BanTarget& target) const {
   const auto ban = plan_.bans.find(target);
   return ban == plan_.bans.end() || !ban->second.first_lease ? nullptr : board_.find(*ban->second.first_lease);
 }
@@ -248,4 +247,4 @@ std::vector<Ban> Coordinator::bans(Time now) {
   return bans;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// A lease has about 1 KB, and a call must end well within a takeover time.
@@ -19,7 +19,7 @@ constexpr int kDriftDivisor = 1000;
 
 }  // namespace
 
-void Crew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time now, Duration travel) {
+void ActorCrew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time now, Duration travel) {
   takeover_ = takeover;
   travel_ = travel;
   awake_since_ = is_actor() ? awake_since_ : now;
@@ -28,7 +28,7 @@ void Crew::configure(std::vector<std::uint16_t> actors, Duration takeover, Time 
   }
 }
 
-void Crew::wake(Time now) {
+void ActorCrew::wake(Time now) {
   woke_ = now;
   settled_ = leads_ = own_.leads = false;
   for (auto& [id, peer] : peers_) {
@@ -37,7 +37,7 @@ void Crew::wake(Time now) {
   board_->touch();
 }
 
-void Crew::step(Time now) {
+void ActorCrew::step(Time now) {
   if (!is_stepping(now) || is_paused(now) || is_replaced(now)) {
     wake(now);
     deaf_until_ = is_paused(now) ? now + std::min(takeover_, kLongestSettling) / 2 : deaf_until_;
@@ -56,7 +56,7 @@ void Crew::step(Time now) {
   }
 }
 
-bool Crew::may_settle(Time now) const {
+bool ActorCrew::may_settle(Time now) const {
   const bool has_waited = now - woke_ >= std::min(takeover_, kLongestSettling) + travel_;
   return now >= deaf_until_ && std::ranges::all_of(actors_, [&](std::uint16_t actor) {
            const auto peer = peers_.find(actor);
@@ -65,7 +65,7 @@ bool Crew::may_settle(Time now) const {
          });
 }
 
-bool Crew::should_lead(Time now) const {
+bool ActorCrew::should_lead(Time now) const {
   bool is_preferred = true;
   for (const std::uint16_t actor : actors_) {
     is_preferred = is_preferred && actor != id_;
@@ -86,7 +86,7 @@ bool Crew::should_lead(Time now) const {
   return true;
 }
 
-void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
+void ActorCrew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
   if (speaks != own_.speaks || accepted != own_.accepted) {
     own_.speaks = speaks;
     own_.accepted = std::move(accepted);
@@ -94,7 +94,7 @@ void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
   }
 }
 
-void Crew::set_rules(const std::string& rules, bool has_read_prefixes, const BanSet& upheld, Time now) {
+void ActorCrew::set_rules(const std::string& rules, bool has_read_prefixes, const BanSet& upheld, Time now) {
   bool is_news = std::exchange(own_.rules, rules) != rules;
   is_news = std::exchange(own_.has_read_prefixes, has_read_prefixes) != has_read_prefixes || is_news;
   const bool has_changed = upheld_ != upheld;
@@ -119,7 +119,7 @@ void Crew::set_rules(const std::string& rules, bool has_read_prefixes, const Ban
   }
 }
 
-Crew::Dissent Crew::dissent() const {
+ActorCrew::Dissent ActorCrew::dissent() const {
   Dissent dissent;
   for (const auto& [id, peer] : peers_) {
     if (peer.dissents_from) {
@@ -129,7 +129,7 @@ Crew::Dissent Crew::dissent() const {
   return dissent;
 }
 
-std::uint64_t Crew::judged_serial() const {
+std::uint64_t ActorCrew::judged_serial() const {
   std::uint64_t serial = UINT64_MAX;
   for (const auto& [id, peer] : peers_) {
     serial = peer.dissents_from ? std::min(serial, peer.judged_there) : serial;
@@ -137,7 +137,7 @@ std::uint64_t Crew::judged_serial() const {
   return serial;
 }
 
-void Crew::note_planned(const std::map<Route, std::uint64_t>& routes) {
+void ActorCrew::note_planned(const std::map<Route, std::uint64_t>& routes) {
   for (auto& [id, peer] : peers_) {
     if (std::exchange(peer.planned_at, peer.heard) != peer.heard) {
       const auto ids = std::views::values(routes);
@@ -146,7 +146,7 @@ void Crew::note_planned(const std::map<Route, std::uint64_t>& routes) {
   }
 }
 
-std::pair<Time, std::set<std::uint64_t>> Crew::last_routes(std::uint16_t actor) const {
+std::pair<Time, std::set<std::uint64_t>> ActorCrew::last_routes(std::uint16_t actor) const {
   const auto peer = peers_.find(actor);
   if (peer == peers_.end()) {
     return {};
@@ -156,7 +156,7 @@ std::pair<Time, std::set<std::uint64_t>> Crew::last_routes(std::uint16_t actor) 
   return {peer->second.heard, routes};
 }
 
-Message Crew::message_for(std::uint16_t peer, Time now) const {
+Message ActorCrew::message_for(std::uint16_t peer, Time now) const {
   Message message{.from = id_, .life = life_, .sent = now, .wall = wall(now), .standing = own_};
   message.heeds_you = std::ranges::count(actors_, peer) != 0;
   std::optional<std::uint64_t> skipped;
@@ -180,7 +180,7 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
   return message;
 }
 
-void Crew::merge(Message& message, Peer& sender, Time now) {
+void ActorCrew::merge(Message& message, Peer& sender, Time now) {
   if (message.orders) {
     message.orders->shift(sender.offset, Order::Dating::kSteadyClocks, now);
     board_->merge(*message.orders);
@@ -194,9 +194,9 @@ void Crew::merge(Message& message, Peer& sender, Time now) {
     if (message.is_caught_up) {
       board_->mark_caught_up();
     }
-    grant_.note_actor(message.from, std::min(message.your_sent.value_or(kLongAgo), now));
+    grant_.note_actor(message.from, std::min(message.your_sent.value_or(kAgesAgo), now));
   }
-  for (Record& record : message.records) {
+  for (OutputRecord& record : message.records) {
     shift(record, sender.offset);
     board_->merge(std::move(record), message.life);
   }
@@ -204,7 +204,7 @@ void Crew::merge(Message& message, Peer& sender, Time now) {
   board_->merge(std::move(message.leases), now, message.life);
 }
 
-bool Crew::hear(Message message, Time now, bool is_answer) {
+bool ActorCrew::hear(Message message, Time now, bool is_answer) {
   if (const auto known = peers_.find(message.from); known == peers_.end() || known->second.life != message.life) {
     if (!is_answer && known != peers_.end() && known->second.answered > now - std::max(takeover_, kLongPause)) {
       return false;
@@ -246,62 +246,62 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
          (judged < awaited && peer.judged_there > judged);
 }
 
-void Crew::note_witnesses(Time asked) {
+void ActorCrew::note_witnesses(Time asked) {
   board_->mark_caught_up();
   grant_.note_witnesses(asked);
 }
 
-bool Crew::is_replaced(Time now) const {
+bool ActorCrew::is_replaced(Time now) const {
   return std::ranges::any_of(peers_, [&](const auto& it) { return it.second.has_other_run && answers(it.first, now); });
 }
 
-bool Crew::is_paused(Time now) const { return last_step_ && now - *last_step_ > kLongPause; }
+bool ActorCrew::is_paused(Time now) const { return last_step_ && now - *last_step_ > kLongPause; }
 
-bool Crew::is_actor() const { return std::ranges::count(actors_, id_) != 0; }
+bool ActorCrew::is_actor() const { return std::ranges::count(actors_, id_) != 0; }
 
-bool Crew::is_alive(std::uint16_t actor, Time now) const {
+bool ActorCrew::is_alive(std::uint16_t actor, Time now) const {
   const auto peer = peers_.find(actor);
   return actor == id_ || is_recent(peer == peers_.end() ? woke_ : std::max(woke_, peer->second.heard), now);
 }
 
-std::optional<std::uint64_t> Crew::life_of(std::uint16_t actor) const {
+std::optional<std::uint64_t> ActorCrew::life_of(std::uint16_t actor) const {
   if (actor == id_) {
     return life_;
   }
   return peers_.contains(actor) ? std::optional(peers_.at(actor).life) : std::nullopt;
 }
 
-bool Crew::has(std::uint16_t actor, std::uint64_t serial) const {
+bool ActorCrew::has(std::uint16_t actor, std::uint64_t serial) const {
   const auto peer = peers_.find(actor);
   return actor == id_ || (peer != peers_.end() && peer->second.given >= serial);
 }
 
-bool Crew::is_in_step(std::uint16_t actor, std::uint64_t serial) const {
+bool ActorCrew::is_in_step(std::uint16_t actor, std::uint64_t serial) const {
   return actor == id_ || (has(actor, serial) && peers_.at(actor).current);
 }
 
-bool Crew::all_in_step(std::uint64_t serial, Time now) const {
+bool ActorCrew::all_in_step(std::uint64_t serial, Time now) const {
   return std::ranges::all_of(actors_, [&](std::uint16_t it) { return is_in_step(it, serial) || !is_alive(it, now); });
 }
 
-bool Crew::answers(std::uint16_t actor, Time now) const {
+bool ActorCrew::answers(std::uint16_t actor, Time now) const {
   return actor == id_ || (peers_.contains(actor) && is_recent(peers_.at(actor).heard, now));
 }
 
-bool Crew::all_answer(Time now) const {
+bool ActorCrew::all_answer(Time now) const {
   return std::ranges::all_of(actors_, [&](std::uint16_t actor) { return answers(actor, now); });
 }
 
-bool Crew::hears_most(Time now) const {
+bool ActorCrew::hears_most(Time now) const {
   return 2 * std::ranges::count_if(actors_, [&](std::uint16_t it) { return answers(it, now); }) > std::ssize(actors_);
 }
 
-bool Crew::is_unanimous(Time now) const {
+bool ActorCrew::is_unanimous(Time now) const {
   return all_answer(now) &&
          std::ranges::all_of(standings(now), [this](const ActorState* it) { return it->rules == own_.rules; });
 }
 
-std::uint64_t Crew::shared_serial(Time now) const {
+std::uint64_t ActorCrew::shared_serial(Time now) const {
   std::uint64_t serial = board_->serial();
   for (const std::uint16_t actor : actors_) {
     if (actor != id_ && is_alive(actor, now)) {
@@ -311,9 +311,9 @@ std::uint64_t Crew::shared_serial(Time now) const {
   return serial;
 }
 
-bool Crew::has_news(std::uint16_t actor) const { return !is_in_step(actor, board_->serial()); }
+bool ActorCrew::has_news(std::uint16_t actor) const { return !is_in_step(actor, board_->serial()); }
 
-std::vector<const ActorState*> Crew::standings(Time now) const {
+std::vector<const ActorState*> ActorCrew::standings(Time now) const {
   std::vector standings{&own_};
   for (const auto& [id, peer] : peers_) {
     if (is_recent(peer.heard, now)) {
@@ -323,4 +323,4 @@ std::vector<const ActorState*> Crew::standings(Time now) const {
   return standings;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,14 +8,14 @@
 #include "detector/bans/grant.hpp"
 #include "detector/bans/message.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// The first actor that is alive leads, but only once the last leader has stepped down or fallen silent. The message
 /// that says so also has the last of that leader's records, so a handover repeats nothing.
-class Crew {
+class ActorCrew {
  public:
   /// `board` must outlive it. `wall_offset` is the time since 1970, less this actor's clock.
-  Crew(std::uint16_t id, std::uint64_t life, Board& board, Duration wall_offset)
+  ActorCrew(std::uint16_t id, std::uint64_t life, BanBoard& board, Duration wall_offset)
       : id_(id), life_(life), board_(&board), wall_offset_(wall_offset) {}
 
   /// `actors` are in order of preference, and need not include this replica.
@@ -129,7 +129,7 @@ class Crew {
 
   std::uint16_t id_;
   std::uint64_t life_;
-  Board* board_;
+  BanBoard* board_;
   Duration wall_offset_;
   std::vector<std::uint16_t> actors_;
   Duration takeover_{};
@@ -150,4 +150,4 @@ class Crew {
   bool resigned_ = false;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

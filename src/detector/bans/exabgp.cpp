@@ -13,7 +13,7 @@
 
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// Each id has a byte for each kind of receipt.
@@ -52,7 +52,7 @@ std::string plain_prefix(std::string_view text) {
   std::string cause;
   // A rule's IPv6 prefix is listed with its offset.
   text.remove_suffix(std::ranges::count(text, '/') == 2 && text.ends_with("/0") ? 2 : 0);
-  const std::optional<ingest::Prefix> prefix = ingest::Prefix::try_parse(text, cause);
+  const std::optional<Prefix> prefix = Prefix::try_parse(text, cause);
   return prefix ? prefix->to_string() : std::string(text);
 }
 
@@ -93,7 +93,7 @@ struct flock lock_on(std::uint64_t id, int type, off_t offset, off_t length) {
 
 std::string announce_command(const Route& route, const Response& response) {
   const std::string prefix = route.prefix.to_string();
-  const bool is_ipv4 = route.prefix.family() == ingest::Family::kIpv4;
+  const bool is_ipv4 = route.prefix.family() == Family::kIpv4;
   if (!route.filter) {
     // The origin is the default. Spelt out, it tells this route from an operator's in ExaBGP's list.
     return fmt::format(
@@ -116,7 +116,7 @@ std::string withdraw_command(std::string_view announcement) {
 std::uint64_t route_id(std::string_view command) {
   // As many as leave room for kReceipts bytes of each in a file offset.
   constexpr std::size_t kDigits = 15;
-  const std::string digest = ingest::sha256_hex({std::as_bytes(std::span(route_in(command, " next-hop ")))});
+  const std::string digest = sha256_hex({std::as_bytes(std::span(route_in(command, " next-hop ")))});
   return std::stoull(digest.substr(0, kDigits), nullptr, 16);
 }
 
@@ -128,7 +128,7 @@ std::string family_of(std::string_view command) {
                      route.starts_with("flow") ? "flow" : "unicast");
 }
 
-Listing listing_of(std::string_view text) {
+RouteListing listing_of(std::string_view text) {
   const std::vector<std::string> words =
       absl::StrSplit(std::string(text), absl::ByAnyChar(" ;[]{}"), absl::SkipEmpty());
   const auto has = [&](std::string_view word) { return std::ranges::count(words, word) != 0; };
@@ -140,8 +140,8 @@ Listing listing_of(std::string_view text) {
     const auto hop = std::ranges::find(word, words.end() - 1, "next-hop") + 1;
     return {plain_prefix(*word), hop == words.end() ? "" : plain_prefix(*hop) + " " + marks_in({hop + 1, words.end()})};
   }
-  Listing listing{word[-1].substr(0, word[-1].find('-')) + " " + plain_prefix(*word),
-                  has("discard") || has("rate-limit:0") ? "discard" : ""};
+  RouteListing listing{word[-1].substr(0, word[-1].find('-')) + " " + plain_prefix(*word),
+                       has("discard") || has("rate-limit:0") ? "discard" : ""};
   for (++word; word != words.end() && *word != "then" && *word != "next-hop" && !word->ends_with("community"); ++word) {
     const std::string plain = plain_word(*word);
     listing.key += plain.empty() ? "" : " " + plain;
@@ -194,4 +194,4 @@ Receipt receipt_for(const Descriptor& pipe, std::uint64_t id) {
   return is_locked ? static_cast<Receipt>(lock.l_start % kReceipts) : Receipt::kNone;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 #include "detector/policy/config.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// The bridge withdraws a route that no actor has announced for this long.
 inline constexpr Duration kLease = std::chrono::seconds(15);
@@ -26,13 +26,13 @@ std::uint64_t route_id(const Route& route);
 std::string family_of(std::string_view command);
 
 /// What a command, or a line of ExaBGP's list of routes, is about.
-struct Listing {
+struct RouteListing {
   /// ExaBGP holds one route for each key, so a second replaces the first.
   std::string key;
   /// What it does with the traffic.
   std::string effect;
 };
-Listing listing_of(std::string_view text);
+RouteListing listing_of(std::string_view text);
 
 enum class Receipt : std::uint8_t { kNone, kAccepted, kRefused, kNoSession };
 /// The receipt with this id is for the speaker as a whole. kRefused then means that it refuses a withdrawal.
@@ -51,4 +51,4 @@ Receipt receipt_for(const Descriptor& pipe, std::uint64_t id);
 void give_note(const Descriptor& pipe, std::string_view text);
 std::string note_on(const Descriptor& pipe);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include <system_error>
 #include <utility>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 Descriptor open_to_write(const std::filesystem::path& path, int flags) {
@@ -118,4 +118,4 @@ void write_together(std::span<Write> writes) {
   ::munmap(memory, bytes);
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

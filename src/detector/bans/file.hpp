@@ -8,7 +8,7 @@
 
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Throws Error as "`what`: " and the text for `code`, an errno value.
 [[noreturn]] void fail(std::string_view what, int code);
@@ -37,4 +37,4 @@ struct Write {
 /// The calling thread must block SIGPIPE.
 void write_together(std::span<Write> writes);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 void Grant::note_witnesses(Time asked) { witnesses_ = std::max(witnesses_.value_or(asked), asked); }
 
@@ -19,4 +19,4 @@ bool Grant::holds(const std::vector<std::uint16_t>& actors, std::uint16_t self, 
   return (witnesses_ && is_recent(*witnesses_)) || 2 * std::ranges::count_if(actors, has_answered) > std::ssize(actors);
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

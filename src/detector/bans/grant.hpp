@@ -9,7 +9,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// An actor that is cut off holds the same bytes whether or not a host has been unbanned, so it must ban nobody anew.
 /// Every answer brings the orders of whoever gave it. A grant is therefore only a recent answer, from the witnesses or
@@ -32,4 +32,4 @@ class Grant {
   std::map<std::uint16_t, Time> actors_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 class Checker final : public nlohmann::json::json_sax_t {
@@ -28,7 +28,7 @@ class Checker final : public nlohmann::json::json_sax_t {
 
   bool key(string_t& name) override {
     if (!fields_.back().insert(name).second) {
-      throw BadJson(fmt::format("the field {} is repeated", ingest::quote(name)));
+      throw BadJson(fmt::format("the field {} is repeated", quote(name)));
     }
     if (fields_.back().size() > kMaxJsonFields) {
       throw BadJson(fmt::format("an object has more than {} fields", kMaxJsonFields));
@@ -80,4 +80,4 @@ void check_json(std::string_view text, std::size_t most_values) {
   nlohmann::json::sax_parse(text, &checker);
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

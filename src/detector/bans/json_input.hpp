@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Copying and printing a tree recurse.
 inline constexpr std::size_t kMaxJsonDepth = 16;
@@ -40,4 +40,4 @@ Json parse_json_or_null(std::string_view text, std::size_t most_values = kAnyJso
   return {};
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 #include <iterator>
 #include <ranges>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// Ingresses that carry this much of a flood between them stand for all of it.
@@ -95,4 +95,4 @@ Time Hearing::end_of(const Lease& lease, Time now) const {
   return std::min(lease.latest_end(), confirms(lease, now) ? last_heard(lease) + left_of(lease) : Time::max());
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -15,14 +15,14 @@
 #include "detector/bans/ban.hpp"
 #include "tallycast/rates.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// No lease outlasts its end by more than this, however long its ingresses go unheard.
 inline constexpr Duration kLongestUnconfirmed = std::chrono::minutes(10);
 
 /// What a lease asks for. A target with no prefix gives only JSON lines.
 struct Remedy {
-  Target target;
+  BanTarget target;
   /// Set for a Flowspec rule.
   std::optional<TrafficKind> filter;
   Handling handling;
@@ -46,7 +46,7 @@ struct Carriers {
 /// key, which begins and ends no earlier. So boards merge by union, and keep only the later of two such.
 struct Lease {
   /// The number is the stamp of the first lease under the key.
-  using Key = std::pair<Target, std::uint64_t>;
+  using Key = std::pair<BanTarget, std::uint64_t>;
   struct Flood {
     /// The start of the newest traffic that proves it. An exemption that ends after this voids the lease.
     Time proved_from;
@@ -132,4 +132,4 @@ class Hearing {
   mutable std::map<Carriers, Stretches> stretches_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

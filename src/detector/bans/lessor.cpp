@@ -10,10 +10,9 @@
 
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Prefix;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
@@ -184,7 +183,7 @@ Time Lessor::end_of(const Remedy& remedy, const Draft& draft, Time now) const {
                    draft.lasts_until > now ? now + kLead : Time::min()});
 }
 
-const Lease* Lessor::first_standing(const Target& target) const {
+const Lease* Lessor::first_standing(const BanTarget& target) const {
   const Lease* first = nullptr;
   for (const Lease& lease : board_->leases_of(target)) {
     const bool is_earlier = first == nullptr || lease.start.stamp < first->start.stamp;
@@ -220,7 +219,7 @@ std::vector<Lessor::Drafts::iterator> Lessor::review(const Turn& turn) {
   const Time now = turn.now;
   std::vector<Drafts::iterator> starts;
   std::vector<Drafts::iterator> renewals;
-  std::vector<const Target*> banned;
+  std::vector<const BanTarget*> banned;
   for (auto next = drafts_.begin(); next != drafts_.end();) {
     const auto entry = next++;
     auto& [remedy, draft] = *entry;
@@ -264,7 +263,8 @@ std::vector<Lessor::Drafts::iterator> Lessor::review(const Turn& turn) {
   std::ranges::stable_sort(starts, std::greater(), [now](Drafts::iterator it) {
     return std::pair(it->second.lasts_until > now, size_of(it->second.verdict->flood));
   });
-  left_out_ = starts.size() - std::min(starts.size(), Board::kMostBanned - std::min(banned.size(), Board::kMostBanned));
+  left_out_ =
+      starts.size() - std::min(starts.size(), BanBoard::kMostBanned - std::min(banned.size(), BanBoard::kMostBanned));
   for (const auto waiting : std::span(starts).last(left_out_)) {
     // Floods that are over must leave room for the next.
     waiting->second.has_news = false;
@@ -375,4 +375,4 @@ std::set<Prefix> Lessor::exempt_floods() const {
   return flooded;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -15,13 +15,13 @@
 #include "detector/bans/plan.hpp"
 #include "detector/proof/ban_rules.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A proof starts a lease, and any reading over the limit extends it. The rules are asked once, as the flood is seen.
 class Lessor {
  public:
   struct Rules {
-    Judge judge;
+    MeasureChoice judge;
     /// The JSON of a verdict's alert.
     std::function<std::string(const Verdict&)> describe;
     Duration linger{};
@@ -32,13 +32,13 @@ class Lessor {
   struct Turn {
     Time now;
     /// Where it is false the proof waits, unless its prefix is banned already.
-    Holds may_start = [](const ingest::Prefix&, const Handling&) { return true; };
+    Holds may_start = [](const Prefix&, const Handling&) { return true; };
     /// The actor is stopping, so nothing is put off.
     bool is_last = false;
   };
 
   /// `board` and `exemptions` must outlive it. `stamp` gives a new stamp.
-  Lessor(std::uint64_t life, Board& board, const ExemptionEnds& exemptions, std::function<std::uint64_t(Time)> stamp)
+  Lessor(std::uint64_t life, BanBoard& board, const ExemptionEnds& exemptions, std::function<std::uint64_t(Time)> stamp)
       : life_(life), board_(&board), exemptions_(&exemptions), stamp_(std::move(stamp)) {}
 
   void configure(Rules rules);
@@ -53,12 +53,12 @@ class Lessor {
 
   /// The last turn had more leases than it could write, so the next should come soon.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
-  /// How many routes wait, because Board::kMostBanned floods go on.
+  /// How many routes wait, because BanBoard::kMostBanned floods go on.
   [[nodiscard]] std::size_t left_out() const { return left_out_; }
   /// Adds the bans that it has proved and not started.
   void add_waiting(BanSet& bans) const;
   /// What would be banned for floods that go on, but for an exemption.
-  [[nodiscard]] std::set<ingest::Prefix> exempt_floods() const;
+  [[nodiscard]] std::set<Prefix> exempt_floods() const;
   /// Names one flood that is proved and may not be banned, or is empty.
   [[nodiscard]] std::string refusal(Time now) const { return now < refused_until_ ? refusal_ : ""; }
 
@@ -84,14 +84,14 @@ class Lessor {
 
   void enter(const std::shared_ptr<const Verdict>& verdict, Time now);
   void enter_reading(const Measure& measure, const std::shared_ptr<const Verdict>& verdict, Time now);
-  void enter_filters(const ingest::Prefix& prefix, const std::shared_ptr<const Verdict>& verdict, Time now);
+  void enter_filters(const Prefix& prefix, const std::shared_ptr<const Verdict>& verdict, Time now);
   /// The times are the remedy's own, which may be earlier than the verdict's.
   void draft(const Remedy& remedy, const std::shared_ptr<const Verdict>& verdict, Time proved_from, Time last_over,
              Time now);
   void refuse(std::string sentence, Time now);
   [[nodiscard]] Time end_of(const Remedy& remedy, const Draft& draft, Time now) const;
   /// The oldest lease of the target that no exemption voids, or null.
-  [[nodiscard]] const Lease* first_standing(const Target& target) const;
+  [[nodiscard]] const Lease* first_standing(const BanTarget& target) const;
   /// Whether such a lease drops or diverts as the remedy does.
   [[nodiscard]] bool stands(const Remedy& remedy) const;
   /// Notes whether an exemption voids it. False once it has nothing more to give.
@@ -103,7 +103,7 @@ class Lessor {
   void write_spell(Time now);
 
   std::uint64_t life_;
-  Board* board_;
+  BanBoard* board_;
   const ExemptionEnds* exemptions_;
   std::function<std::uint64_t(Time)> stamp_;
   Rules rules_;
@@ -113,10 +113,10 @@ class Lessor {
   std::string refusal_;
   Time refused_until_;
   /// It enters the spell only once the leases of the floods that it had have been written.
-  std::optional<detect::Heard> heard_;
+  std::optional<Heard> heard_;
   std::optional<Spell> spell_;
   /// How far the board has that spell.
   Time told_until_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

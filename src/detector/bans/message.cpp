@@ -13,10 +13,10 @@
 #include "detector/bans/stored.hpp"
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-using Json = nlohmann::json;
+using SortedJson = nlohmann::json;
 using std::chrono::microseconds;
 
 /// Version 1 marked with it that the backup had been read.
@@ -27,80 +27,81 @@ constexpr std::int64_t kMostMicroseconds = INT64_MAX / 4000;
 
 std::int64_t time_json(Time time) { return std::chrono::floor<microseconds>(time.time_since_epoch()).count(); }
 
-Time time_in(const Json& json) {
+Time time_in(const SortedJson& json) {
   return Time(microseconds(std::clamp(json.get<std::int64_t>(), -kMostMicroseconds, kMostMicroseconds)));
 }
 
-Json time_json(std::optional<Time> time) { return time ? Json(time_json(*time)) : Json(); }
+SortedJson time_json(std::optional<Time> time) { return time ? SortedJson(time_json(*time)) : SortedJson(); }
 
-std::optional<Time> time_in(const Json& object, const char* key) {
+std::optional<Time> time_in(const SortedJson& object, const char* key) {
   const auto time = object.find(key);
   return time == object.end() || time->is_null() ? std::nullopt : std::optional(time_in(*time));
 }
 
 template <typename Number>
-Json number_json(std::optional<Number> number) {
-  return number ? Json(*number) : Json();
+SortedJson number_json(std::optional<Number> number) {
+  return number ? SortedJson(*number) : SortedJson();
 }
 
 template <typename Number>
-std::optional<Number> number_in(const Json& json) {
+std::optional<Number> number_in(const SortedJson& json) {
   return json.is_null() ? std::nullopt : std::optional(json.get<Number>());
 }
 
-Json filter_json(const TrafficKind& kind) {
+SortedJson filter_json(const TrafficKind& kind) {
   return {number_json(kind.protocol), number_json(kind.source_port), number_json(kind.tcp_flags), kind.fragment,
           number_json(kind.destination_port)};
 }
 
-TrafficKind filter_in(const Json& json) {
+TrafficKind filter_in(const SortedJson& json) {
   return {number_in<std::uint8_t>(json.at(0)), number_in<std::uint16_t>(json.at(1)),
           number_in<std::uint8_t>(json.at(2)), json.at(3),
-          number_in<std::uint16_t>(json.size() > 4 ? json.at(4) : Json())};
+          number_in<std::uint16_t>(json.size() > 4 ? json.at(4) : SortedJson())};
 }
 
-Json json_of(const auto& prefixes) {
-  Json json = Json::array();
-  std::ranges::transform(prefixes, std::back_inserter(json), &ingest::Prefix::to_string);
+SortedJson json_of(const auto& prefixes) {
+  SortedJson json = SortedJson::array();
+  std::ranges::transform(prefixes, std::back_inserter(json), &Prefix::to_string);
   return json;
 }
 
-std::set<ingest::Prefix> prefixes_in(const Json& json) {
-  std::set<ingest::Prefix> prefixes;
-  for (const Json& prefix : json) {
-    prefixes.insert(prefixes.end(), ingest::Prefix::parse(prefix.get<std::string>()));
+std::set<Prefix> prefixes_in(const SortedJson& json) {
+  std::set<Prefix> prefixes;
+  for (const SortedJson& prefix : json) {
+    prefixes.insert(prefixes.end(), Prefix::parse(prefix.get<std::string>()));
   }
   return prefixes;
 }
 
-Json prefix_json(const Target& target) { return target.prefix ? Json(target.prefix->to_string()) : Json(); }
-
-Target target_in(const Json& json) {
-  const Json& prefix = json.at("prefix");
-  return {prefix.is_null() ? std::nullopt : std::optional(ingest::Prefix::parse(prefix.get<std::string>())),
-          json.at("group")};
+SortedJson prefix_json(const BanTarget& target) {
+  return target.prefix ? SortedJson(target.prefix->to_string()) : SortedJson();
 }
 
-Remedy remedy_in(const Json& json) {
-  const Json& filter = json.at("filter");
+BanTarget target_in(const SortedJson& json) {
+  const SortedJson& prefix = json.at("prefix");
+  return {prefix.is_null() ? std::nullopt : std::optional(Prefix::parse(prefix.get<std::string>())), json.at("group")};
+}
+
+Remedy remedy_in(const SortedJson& json) {
+  const SortedJson& filter = json.at("filter");
   return {target_in(json),
           filter.is_null() ? std::nullopt : std::optional(filter_in(filter)),
           {json.value("response", ""), json.value("diverts", false)}};
 }
 
-std::uint64_t stamp_in(const Json& json) {
+std::uint64_t stamp_in(const SortedJson& json) {
   if (json.get<std::uint64_t>() >= kLastStamp) {
     throw Error("a record has an impossible stamp");
   }
   return json;
 }
 
-Json lease_json(const Lease& lease) {
+SortedJson lease_json(const Lease& lease) {
   const auto& [target, filter, handling] = lease.remedy;
   const Lease::Flood& flood = lease.flood;
   return {{"prefix", prefix_json(target)},
           {"group", target.group},
-          {"filter", filter ? filter_json(*filter) : Json()},
+          {"filter", filter ? filter_json(*filter) : SortedJson()},
           {"response", handling.response},
           {"diverts", handling.diverts},
           {"number", lease.number},
@@ -119,7 +120,7 @@ Json lease_json(const Lease& lease) {
           {"ends", time_json(lease.ends)}};
 }
 
-Lease lease_in(const Json& json) {
+Lease lease_in(const SortedJson& json) {
   return {remedy_in(json),
           stamp_in(json.at("number")),
           stamp_in(json.at("stamp")),
@@ -135,22 +136,22 @@ Lease lease_in(const Json& json) {
           time_in(json.at("ends"))};
 }
 
-Json spell_json(const Spell& spell) {
+SortedJson spell_json(const Spell& spell) {
   return {{"number", spell.number},          {"stamp", spell.stamp},     {"from", time_json(spell.from)},
           {"until", time_json(spell.until)}, {"unheard", spell.unheard}, {"kept_until", time_json(spell.kept_until)}};
 }
 
-Spell spell_in(const Json& json) {
+Spell spell_in(const SortedJson& json) {
   return {json.at("number"),         stamp_in(json.at("stamp")), time_in(json.at("from")),
           time_in(json.at("until")), json.at("unheard"),         time_in(json.at("kept_until"))};
 }
 
 /// What changes of the rules had taken from a wish holds unless its flood was seen later.
-void read_lifts(const Json& proof, OldWish& wish) {
+void read_lifts(const SortedJson& proof, OldWish& wish) {
   enum Of : std::uint8_t { kAll, kBans, kDrops, kFilter };
   const Time seen = wish.lease.flood.last_over;
-  for (const Json& lift : proof.value("lifts", Json())) {
-    const auto prefix = ingest::Prefix::parse(lift.at(1).get<std::string>());
+  for (const SortedJson& lift : proof.value("lifts", SortedJson())) {
+    const auto prefix = Prefix::parse(lift.at(1).get<std::string>());
     const auto filter = wish.filters.find(filter_in(lift.at(2)));
     if (const Time time = time_in(lift.at(3)); lift.at(0) == kFilter) {
       if (filter != wish.filters.end() && wish.filters.size() > 1 && time >= std::min(filter->second, seen)) {
@@ -162,14 +163,14 @@ void read_lifts(const Json& proof, OldWish& wish) {
     }
   }
   // Version 5 named what a proof that had led to a diversion might still drop.
-  if (const Json droppable = proof.value("droppable", Json()); droppable.is_array() && droppable.empty()) {
-    wish.undropped.insert(wish.lease.remedy.target.prefix.value_or(ingest::Prefix()));
+  if (const SortedJson droppable = proof.value("droppable", SortedJson()); droppable.is_array() && droppable.empty()) {
+    wish.undropped.insert(wish.lease.remedy.target.prefix.value_or(Prefix()));
   }
 }
 
-OldWish old_wish_in(const Json& json) {
+OldWish old_wish_in(const SortedJson& json) {
   const Time at = time_in(json.at("at"));
-  const Json passed = json.value("passed", Json{0.0, 0.0});
+  const SortedJson passed = json.value("passed", SortedJson{0.0, 0.0});
   OldWish wish{
       .lease = {.remedy = remedy_in(json),
                 .stamp = stamp_in(json.at("stamp")),
@@ -182,11 +183,11 @@ OldWish old_wish_in(const Json& json) {
                           .alert = json.at("text")},
                 .ends = time_in(json.at("until"))},
       .is_on = json.at("on")};
-  for (const Json& filter : json.at("filters")) {
+  for (const SortedJson& filter : json.at("filters")) {
     wish.filters[filter_in(filter)] = wish.lease.flood.last_over;
   }
-  if (const Json proof = json.value("proof", Json()); !proof.is_null()) {
-    for (const Json& seen : proof.value("seen", Json())) {
+  if (const SortedJson proof = json.value("proof", SortedJson()); !proof.is_null()) {
+    for (const SortedJson& seen : proof.value("seen", SortedJson())) {
       if (const auto filter = wish.filters.find(filter_in(seen.at(0))); filter != wish.filters.end()) {
         filter->second = time_in(seen.at(1));
       }
@@ -197,12 +198,12 @@ OldWish old_wish_in(const Json& json) {
   return wish;
 }
 
-Json record_json(const Record& record) {
+SortedJson record_json(const OutputRecord& record) {
   const auto& [kind, target, filter, name] = record.subject;
   return {{"kind", raw(kind)},
           {"prefix", prefix_json(target)},
           {"group", target.group},
-          {"filter", filter ? filter_json(*filter) : Json()},
+          {"filter", filter ? filter_json(*filter) : SortedJson()},
           {"name", name},
           {"stamp", record.stamp},
           {"on", record.on},
@@ -222,10 +223,10 @@ Json record_json(const Record& record) {
           {"last_order", record.last_order}};
 }
 
-Record record_in(const Json& json) {
+OutputRecord record_in(const SortedJson& json) {
   const auto [target, filter, handling] = remedy_in(json);
   const RecordKind kind = json.at("kind");
-  Record record{
+  OutputRecord record{
       .subject = {kind, target, filter, json.value("name", std::uint64_t{0})},
       .stamp = stamp_in(json.at("stamp")),
       .on = json.at("on"),
@@ -285,26 +286,26 @@ std::optional<std::string> take_packed_field(std::string_view name, std::string_
 }  // namespace
 
 std::string encode(const Message& message) {
-  Json records = Json::array();
+  SortedJson records = SortedJson::array();
   std::ranges::transform(message.records, std::back_inserter(records), record_json);
-  Json json{{"version", message.version},
-            {"from", message.from},
-            {"life", message.life},
-            {"sent", time_json(message.sent)},
-            {"wall", time_json(Time(message.wall))},
-            {"willing", message.standing.willing},
-            {"leads", message.standing.leads},
-            {"speaks", message.standing.speaks},
-            {"rules", message.standing.rules},
-            {"your_life", message.your_life},
-            {"your_serial", message.your_serial},
-            {"your_judged", message.your_judged},
-            {"heeds_you", message.heeds_you},
-            {"after", message.after},
-            {"up_to", message.up_to},
-            {"caught_up", message.is_caught_up},
-            {"more", message.more},
-            {"records", std::move(records)}};
+  SortedJson json{{"version", message.version},
+                  {"from", message.from},
+                  {"life", message.life},
+                  {"sent", time_json(message.sent)},
+                  {"wall", time_json(Time(message.wall))},
+                  {"willing", message.standing.willing},
+                  {"leads", message.standing.leads},
+                  {"speaks", message.standing.speaks},
+                  {"rules", message.standing.rules},
+                  {"your_life", message.your_life},
+                  {"your_serial", message.your_serial},
+                  {"your_judged", message.your_judged},
+                  {"heeds_you", message.heeds_you},
+                  {"after", message.after},
+                  {"up_to", message.up_to},
+                  {"caught_up", message.is_caught_up},
+                  {"more", message.more},
+                  {"records", std::move(records)}};
   if (message.your_sent) {
     json["your_sent"] = time_json(*message.your_sent);
   }
@@ -327,7 +328,7 @@ std::string encode(const Message& message) {
     json["upheld"] = json_of(message.standing.upheld->drops);
     json["upheld_diversions"] = json_of(message.standing.upheld->diversions);
   }
-  const std::string rest = json.dump(-1, ' ', false, Json::error_handler_t::replace).substr(1) + "\n";
+  const std::string rest = json.dump(-1, ' ', false, SortedJson::error_handler_t::replace).substr(1) + "\n";
   std::string text = "{";
   if (const std::set<std::uint64_t>& ids = message.standing.accepted; !ids.empty()) {
     add_packed_field("routes", encode_stored(StoredRoutes{{ids.begin(), ids.end()}}), rest.size(), text);
@@ -344,8 +345,8 @@ Message decode(std::string_view text) try {
   text.remove_prefix(brace.size());
   const std::optional<std::string> routes = take_packed_field("routes", text);
   std::optional<std::string> orders = take_packed_field("orders", text);
-  const Json json = parse_json<Json>(std::string(brace).append(text));
-  if (const Json& version = json.at("version");
+  const SortedJson json = parse_json<SortedJson>(std::string(brace).append(text));
+  if (const SortedJson& version = json.at("version");
       !version.is_number_unsigned() || version == 0 || version > Message::kVersion) {
     throw UnknownVersion(fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(),
                                      Message::kVersion));
@@ -367,15 +368,15 @@ Message decode(std::string_view text) try {
                   .more = json.at("more"),
                   .is_caught_up = json.value("caught_up", false),
                   .version = json.at("version")};
-  for (const Json& record : json.at("records")) {
+  for (const SortedJson& record : json.at("records")) {
     if (record.at("kind") == kKindOfOldWish) {
       message.old_wishes.push_back(old_wish_in(record));
     } else if (record.at("kind") != kRetiredKind) {
       message.records.push_back(record_in(record));
     }
   }
-  std::ranges::transform(json.value("leases", Json()), std::back_inserter(message.leases.leases), lease_in);
-  std::ranges::transform(json.value("spells", Json()), std::back_inserter(message.leases.spells), spell_in);
+  std::ranges::transform(json.value("leases", SortedJson()), std::back_inserter(message.leases.leases), lease_in);
+  std::ranges::transform(json.value("spells", SortedJson()), std::back_inserter(message.leases.spells), spell_in);
   if (routes) {
     const std::vector<std::uint64_t> ids = decode_stored<StoredRoutes>(*routes, "the routes").ids;
     message.standing.accepted.insert(ids.begin(), ids.end());
@@ -390,18 +391,18 @@ Message decode(std::string_view text) try {
   if (json.contains("boot")) {
     message.boot = json.at("boot");
   }
-  for (const Json& output : json.value("outputs", Json::array())) {
+  for (const SortedJson& output : json.value("outputs", SortedJson::array())) {
     message.outputs[output.at(0)] = output.at(1).get<std::string>();
   }
   if (const auto upheld = json.find("upheld"); upheld != json.end()) {
-    message.standing.upheld = {prefixes_in(*upheld), prefixes_in(json.value("upheld_diversions", Json::array()))};
+    message.standing.upheld = {prefixes_in(*upheld), prefixes_in(json.value("upheld_diversions", SortedJson::array()))};
   }
   return message;
-} catch (const Json::exception& error) {
+} catch (const SortedJson::exception& error) {
   throw Error(error.what());
 }
 
-void shift(Record& record, Duration offset) {
+void shift(OutputRecord& record, Duration offset) {
   record.at += offset;
   record.until += offset;
   if (record.unseen_until) {
@@ -411,7 +412,7 @@ void shift(Record& record, Duration offset) {
 
 std::uint64_t name_of(std::string_view text) {
   constexpr std::size_t kDigits = 16;
-  return std::stoull(ingest::sha256_hex({std::as_bytes(std::span(text))}).substr(0, kDigits), nullptr, 16);
+  return std::stoull(sha256_hex({std::as_bytes(std::span(text))}).substr(0, kDigits), nullptr, 16);
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

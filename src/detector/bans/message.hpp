@@ -11,22 +11,22 @@
 #include <vector>
 
 #include "detector/bans/board.hpp"
-#include "detector/bans/old_wishes.hpp"
+#include "migrations/bans/old_wishes.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Rules that allow a prefix's diversion may forbid its drop, and the reverse, so the two are judged apart.
 struct BanSet {
-  std::set<ingest::Prefix> drops;
-  std::set<ingest::Prefix> diversions;
+  std::set<Prefix> drops;
+  std::set<Prefix> diversions;
 
-  void insert(const ingest::Prefix& prefix, const Handling& handling) {
+  void insert(const Prefix& prefix, const Handling& handling) {
     (handling.diverts ? diversions : drops).insert(prefix);
   }
-  [[nodiscard]] bool contains(const ingest::Prefix& prefix, const Handling& handling) const {
+  [[nodiscard]] bool contains(const Prefix& prefix, const Handling& handling) const {
     return (handling.diverts ? diversions : drops).contains(prefix);
   }
-  [[nodiscard]] bool contains(const ingest::Prefix& prefix) const {
+  [[nodiscard]] bool contains(const Prefix& prefix) const {
     return drops.contains(prefix) || diversions.contains(prefix);
   }
   [[nodiscard]] bool empty() const { return drops.empty() && diversions.empty(); }
@@ -86,13 +86,13 @@ struct Message {
   std::uint64_t after = 0;
   std::uint64_t up_to = 0;
   bool more = false;
-  std::vector<Record> records;
+  std::vector<OutputRecord> records;
   Leases leases;
   /// Only in the file of an earlier release. They are never written.
   std::vector<OldWish> old_wishes;
   /// All of the sender's, if they have changed after the first of those serials and the receiver may lack some.
   std::optional<OrderSet> orders;
-  /// As Board::is_caught_up().
+  /// As BanBoard::is_caught_up().
   bool is_caught_up = false;
   /// Only in the file: the boot that `sent` counts from, and the outputs that the records name.
   /// Release 0.4.0 named no boot, and wrote its times by the wall clock.
@@ -112,8 +112,8 @@ class UnknownVersion : public Error {
 };
 
 /// Restates a record's times for a clock that is `offset` ahead.
-void shift(Record& record, Duration offset);
-/// A digest, for Subject::name.
+void shift(OutputRecord& record, Duration offset);
+/// A digest, for BanSubject::name.
 std::uint64_t name_of(std::string_view text);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

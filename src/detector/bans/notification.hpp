@@ -6,11 +6,11 @@
 
 #include "detector/bans/board.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A script to run or a line to write, and the record that says it was done.
 struct Notification {
-  Record record;
+  OutputRecord record;
   bool by_hand = false;
   /// As JSON, or empty.
   std::string alert;
@@ -25,4 +25,4 @@ struct Notification {
   std::uint64_t banned_since = 0;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 #include "detector/bans/coordinator.hpp"
 #include "detector/bans/exabgp.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostScripts = 8;
@@ -21,18 +21,18 @@ constexpr Duration kFirstRetry = std::chrono::seconds(1);
 constexpr unsigned kMostDoublings = 8;
 constexpr Duration kOverdue = std::chrono::seconds(5);
 
-std::uint16_t last_runner(const Record& told) { return static_cast<std::uint16_t>(told.stamp) / 2; }
+std::uint16_t last_runner(const OutputRecord& told) { return static_cast<std::uint16_t>(told.stamp) / 2; }
 
-bool is_done(const Record& told) { return !told.in_doubt && !told.runner && !told.failed; }
+bool is_done(const OutputRecord& told) { return !told.in_doubt && !told.runner && !told.failed; }
 
 /// What an output did for a drop does not serve a diversion, or the reverse, so it is undone first.
-bool is_outdated(const Record& told, const Plan::Item& ban) {
+bool is_outdated(const OutputRecord& told, const Plan::Item& ban) {
   return !told.subject.filter && (told.handling.diverts || ban.handling.diverts) && told.handling != ban.handling;
 }
 
 /// Actors that know the same history derive the same id, so a stand-in repeats that of a leader which has fallen
 /// silent. A run that makes up for a possibly later, opposite one is no repeat, and must not be dropped as one.
-std::uint64_t action_id(const Record& next, const Record* told, std::uint64_t banned_since) {
+std::uint64_t action_id(const OutputRecord& next, const OutputRecord* told, std::uint64_t banned_since) {
   if (told != nullptr && told->action != 0 && told->on == next.on && (told->runner || told->failed) &&
       !told->in_doubt && (next.on || !told->unseen_until)) {
     return told->action;
@@ -51,7 +51,7 @@ std::uint64_t Coordinator::output_for(RecordKind kind) const {
   return kind == RecordKind::kBanLine || kind == RecordKind::kRouteLine ? json_lines_ : 0;
 }
 
-bool Coordinator::is_due(const Record& told) const {
+bool Coordinator::is_due(const OutputRecord& told) const {
   const auto& [kind, target, filter, name] = told.subject;
   return name != 0 && name == output_for(kind) &&
          (kind == RecordKind::kRouteLine ? plan_.routes.contains({*target.prefix, filter})
@@ -59,8 +59,8 @@ bool Coordinator::is_due(const Record& told) const {
          !is_outdated(told, plan_.bans.at(target));
 }
 
-std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
-  std::vector<Subject> subjects;
+std::vector<BanSubject> Coordinator::due(RecordKind kind, Time now) const {
+  std::vector<BanSubject> subjects;
   const std::uint64_t name = output_for(kind);
   if (name != 0 && kind == RecordKind::kRouteLine) {
     for (const auto& [route, id] : plan_.routes) {
@@ -78,14 +78,14 @@ std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
   return subjects;
 }
 
-std::uint64_t Coordinator::unbanned_at(const Record& told) const {
-  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+std::uint64_t Coordinator::unbanned_at(const OutputRecord& told) const {
+  const std::optional<Prefix>& prefix = told.subject.target.prefix;
   const Order* order = prefix ? board_.orders().find(*prefix) : nullptr;
   return order == nullptr ? 0 : order->unbanned_at();
 }
 
-const Order* Coordinator::unban_of(const Record& told) const {
-  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+const Order* Coordinator::unban_of(const OutputRecord& told) const {
+  const std::optional<Prefix>& prefix = told.subject.target.prefix;
   if (!prefix) {
     return nullptr;
   }
@@ -111,21 +111,22 @@ const Order* Coordinator::unban_of(const Record& told) const {
 
 void Coordinator::log_scripts(Time now) {
   // An unban of an earlier life may have a later stamp than this life's ban, if a folder was lost and a clock is wrong.
-  for (const Subject& script : script_log_.held()) {
-    if (const Record* told = board_.find(script); told != nullptr && !told->is_held_by(id_)) {
-      Record held = *told;
+  for (const BanSubject& script : script_log_.held()) {
+    if (const OutputRecord* told = board_.find(script); told != nullptr && !told->is_held_by(id_)) {
+      OutputRecord held = *told;
       held.history[id_] |= 1U;
       board_.merge(std::move(held));
     }
   }
   plan(now);
-  std::map<Subject, Handling> scripts;
-  for (const Subject& script : crew_.leads() && may_act(now) ? due(RecordKind::kScript, now) : std::vector<Subject>()) {
+  std::map<BanSubject, Handling> scripts;
+  for (const BanSubject& script :
+       crew_.leads() && may_act(now) ? due(RecordKind::kScript, now) : std::vector<BanSubject>()) {
     if (may_tell(script, now)) {
       scripts.emplace(script, plan_.bans.at(script.target).handling);
     }
   }
-  for (const Record& told : board_.of(RecordKind::kScript)) {
+  for (const OutputRecord& told : board_.of(RecordKind::kScript)) {
     if (told.is_held_by(id_)) {
       scripts.emplace_hint(scripts.end(), told.subject, told.handling);
     }
@@ -152,12 +153,12 @@ void Coordinator::recall_scripts(const std::vector<ScriptLog::Entry>& entries, c
 }
 
 // A script goes on while its actor stalls, and only its own address waits for it, so this is slower than a takeover.
-bool Coordinator::runs_elsewhere(const Record& told, Time now) const {
+bool Coordinator::runs_elsewhere(const OutputRecord& told, Time now) const {
   return told.runner && told.runner != id_ && crew_.is_alive(*told.runner, now - kAway);
 }
 
-bool Coordinator::may_lift(const Record& told, Time now) const {
-  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+bool Coordinator::may_lift(const OutputRecord& told, Time now) const {
+  const std::optional<Prefix>& prefix = told.subject.target.prefix;
   const bool is_unsure = lacks_orders() || !is_judged(board_.orders_serial());
   if (prefix && (is_unsure ? plan_.upheld : plan_.undecided).contains(*prefix, told.handling)) {
     return false;
@@ -179,7 +180,7 @@ bool Coordinator::may_lift(const Record& told, Time now) const {
 
 // A script may act on its own host, which only that host can undo, or on something that all share. So the leader
 // stands in for a host that is away, and that host runs its own unban when it returns.
-bool Coordinator::is_mine_to_lift(const Record& told, Time now) const {
+bool Coordinator::is_mine_to_lift(const OutputRecord& told, Time now) const {
   const auto is_bound = [&](std::uint16_t actor) {
     return told.is_held_by(actor) || (!told.on && told.unseen_until && last_runner(told) == actor);
   };
@@ -188,12 +189,12 @@ bool Coordinator::is_mine_to_lift(const Record& told, Time now) const {
          (crew_.leads() && told.is_told() && std::ranges::none_of(told.history, will_lift));
 }
 
-bool Coordinator::may_tell(const Subject& subject, Time now) const {
-  const Record* told = board_.find(subject);
+bool Coordinator::may_tell(const BanSubject& subject, Time now) const {
+  const OutputRecord* told = board_.find(subject);
   bool is_undone = false;
   // The script that this one replaces may act on the same thing, so its unban goes first, or is made up for.
   if (subject.kind == RecordKind::kScript) {
-    for (const Record& former : board_.of(subject.kind, subject.target)) {
+    for (const OutputRecord& former : board_.of(subject.kind, subject.target)) {
       if (former.subject == subject) {
         continue;
       }
@@ -219,9 +220,9 @@ bool Coordinator::may_tell(const Subject& subject, Time now) const {
   return told->runner || told->failed ? now >= told->until : told->unseen_until && now >= told->unseen_until;
 }
 
-Notification Coordinator::notice(Record record) const {
-  const Subject subject = record.subject;
-  if (const Record* told = board_.find(subject); told != nullptr && told->on == record.on && !is_done(*told)) {
+Notification Coordinator::notice(OutputRecord record) const {
+  const BanSubject subject = record.subject;
+  if (const OutputRecord* told = board_.find(subject); told != nullptr && told->on == record.on && !is_done(*told)) {
     record.since = told->since;
     record.runs = told->runs;
   }
@@ -231,7 +232,7 @@ Notification Coordinator::notice(Record record) const {
           .is_former = subject.name == 0 || subject.name != output_for(subject.kind)};
 }
 
-Notification Coordinator::ban_notice(const Subject& subject) const {
+Notification Coordinator::ban_notice(const BanSubject& subject) const {
   const Plan::Item& ban = plan_.bans.at(subject.target);
   Notification notification =
       notice({.subject = subject, .on = true, .handling = ban.handling, .packets_per_s = ban.packets_per_s});
@@ -240,7 +241,7 @@ Notification Coordinator::ban_notice(const Subject& subject) const {
   return notification;
 }
 
-Notification Coordinator::unban_notice(const Record& told) const {
+Notification Coordinator::unban_notice(const OutputRecord& told) const {
   return notice({.subject = told.subject, .handling = told.handling, .packets_per_s = told.packets_per_s});
 }
 
@@ -249,12 +250,12 @@ std::vector<Notification> Coordinator::notifications(RecordKind kind, Time now) 
   if (!may_act(now)) {
     return notifications;
   }
-  for (const Record& told : board_.of(kind)) {
+  for (const OutputRecord& told : board_.of(kind)) {
     if (is_mine_to_lift(told, now) && !is_due(told) && may_lift(told, now)) {
       notifications.push_back(unban_notice(told));
     }
   }
-  for (const Subject& subject : crew_.leads() ? due(kind, now) : std::vector<Subject>()) {
+  for (const BanSubject& subject : crew_.leads() ? due(kind, now) : std::vector<BanSubject>()) {
     if (may_tell(subject, now) && (kind != RecordKind::kScript || script_log_.may_run(subject, now))) {
       notifications.push_back(ban_notice(subject));
     }
@@ -272,38 +273,38 @@ void Coordinator::extend_backlog(Time now) {
   if (!crew_.leads() || !may_act(now)) {
     return;
   }
-  const auto add = [this](Notification line, const Record* before) {
+  const auto add = [this](Notification line, const OutputRecord* before) {
     describe(line, before);
     line.record.stamp = board_.latest_stamp();
     line.record.action = action_id(line.record, before, line.banned_since);
     backlog_.add(std::move(line));
   };
-  const auto end_if_over = [&](const Record& last) {
+  const auto end_if_over = [&](const OutputRecord& last) {
     if (last.on && !is_due(last) && may_lift(last, now)) {
       add(unban_notice(last), &last);
     }
   };
   std::ranges::for_each(backlog_.lasts(), end_if_over);
   for (const RecordKind kind : {RecordKind::kBanLine, RecordKind::kRouteLine}) {
-    for (const Record& told : board_.of(kind)) {
+    for (const OutputRecord& told : board_.of(kind)) {
       end_if_over(told.on && !is_due(told) ? *backlog_.last(told.subject, board_) : told);
     }
-    for (const Subject& subject : due(kind, now)) {
-      if (const Record* last = backlog_.last(subject, board_); last == nullptr || !last->on) {
+    for (const BanSubject& subject : due(kind, now)) {
+      if (const OutputRecord* last = backlog_.last(subject, board_); last == nullptr || !last->on) {
         add(ban_notice(subject), last);
       }
     }
   }
 }
 
-void Coordinator::describe(Notification& notification, const Record* before) const {
+void Coordinator::describe(Notification& notification, const OutputRecord* before) const {
   if (!notification.record.on) {
     const Order* const unban = before == nullptr ? nullptr : unban_of(*before);
     notification.author = unban == nullptr ? Author{} : Author::decode(unban->extensions);
     return;
   }
   const Plan::Item& ban = plan_.bans.at(notification.record.subject.target);
-  std::optional<ingest::Prefix> ordered = ban.ordered;
+  std::optional<Prefix> ordered = ban.ordered;
   std::uint64_t& last_order = notification.record.last_order = before != nullptr && before->on ? before->last_order : 0;
   if (const auto next = ban.orders.upper_bound(last_order);
       next != ban.orders.end() && notification.record.subject.kind == RecordKind::kBanLine) {
@@ -315,7 +316,7 @@ void Coordinator::describe(Notification& notification, const Record* before) con
 }
 
 void Coordinator::seal(Notification& notification, Time now) {
-  Record& record = notification.record;
+  OutputRecord& record = notification.record;
   if (!backlog_.is_overtaken(record.subject)) {
     describe(notification, board_.find(record.subject));
   }
@@ -326,7 +327,7 @@ void Coordinator::seal(Notification& notification, Time now) {
   if (record.subject.kind != RecordKind::kScript) {
     return;
   }
-  if (const Record* told = board_.find(record.subject)) {
+  if (const OutputRecord* told = board_.find(record.subject)) {
     record.history = told->history;
     const auto unseen =
         std::max(told->unseen_until, told->runner && told->on != record.on ? std::optional(told->until) : std::nullopt);
@@ -366,10 +367,10 @@ std::vector<Notification> Coordinator::lines(Time now) {
 }
 
 // A run of an earlier life must not keep the leader waiting. It may have died with that life, or may still go on.
-void Coordinator::note_cut_short(const std::set<Subject>& running) {
-  for (const Record& told : board_.of(RecordKind::kScript)) {
+void Coordinator::note_cut_short(const std::set<BanSubject>& running) {
+  for (const OutputRecord& told : board_.of(RecordKind::kScript)) {
     if (told.runner == id_ && !running.contains(told.subject) && (told.on || is_due(told))) {
-      Record ended = told;
+      OutputRecord ended = told;
       ++ended.stamp;
       ended.runner.reset();
       ended.failed = true;
@@ -379,19 +380,19 @@ void Coordinator::note_cut_short(const std::set<Subject>& running) {
   }
 }
 
-std::vector<Notification> Coordinator::scripts(const std::set<Subject>& running, Time now) {
+std::vector<Notification> Coordinator::scripts(const std::set<BanSubject>& running, Time now) {
   plan(now);
   note_cut_short(running);
-  std::set<Target> busy;
-  std::ranges::transform(running, std::inserter(busy, busy.end()), &Subject::target);
+  std::set<BanTarget> busy;
+  std::ranges::transform(running, std::inserter(busy, busy.end()), &BanSubject::target);
   std::vector<Notification> owed =
       running.size() < kMostScripts ? notifications(RecordKind::kScript, now) : std::vector<Notification>();
   // A flood cannot wait for a queue of orders.
   std::ranges::stable_sort(owed, {}, [](const Notification& it) {
     return std::tuple(it.record.runs != 0, it.by_hand || !it.record.on, it.banned_since);
   });
-  auto retries = static_cast<std::size_t>(std::ranges::count_if(running, [this](const Subject& it) {
-    const Record* const told = board_.find(it);
+  auto retries = static_cast<std::size_t>(std::ranges::count_if(running, [this](const BanSubject& it) {
+    const OutputRecord* const told = board_.find(it);
     return told != nullptr && told->runs > 1;
   }));
   std::vector<Notification> scripts;
@@ -406,18 +407,18 @@ std::vector<Notification> Coordinator::scripts(const std::set<Subject>& running,
   return scripts;
 }
 
-void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time now) {
+void Coordinator::script_ended(const BanSubject& subject, bool has_succeeded, Time now) {
   const bool has_lifted = lifting_.erase(subject) != 0 && has_succeeded;
   if (has_lifted) {
     script_log_.release(subject);
   }
-  if (const Record* told = board_.find(subject); told != nullptr && told->runner == id_) {
+  if (const OutputRecord* told = board_.find(subject); told != nullptr && told->runner == id_) {
     const bool is_given_up = !told->on && unbanned_at(*told) > told->since && unbanned_at(*told) < told->stamp;
     if (is_given_up) {
       script_log_.release(subject);
     }
     // It keeps the time of the start, so that it overrules no run that another actor has made meanwhile.
-    Record ended = *told;
+    OutputRecord ended = *told;
     ++ended.stamp;
     ended.runner.reset();
     ended.failed = !has_succeeded && !is_given_up;
@@ -426,7 +427,7 @@ void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time 
     board_.merge(std::move(ended));
   } else if (told != nullptr && has_lifted && !told->on && told->is_held_by(id_)) {
     // Another host began its own unban at the same time, and the record names only one runner.
-    Record lifted = *told;
+    OutputRecord lifted = *told;
     ++lifted.history[id_];
     board_.merge(std::move(lifted));
   }
@@ -441,9 +442,9 @@ Coordinator::Arrears Coordinator::arrears(Time now) {
     }
     return arrears;
   }
-  const std::map<Subject, Time> before = std::exchange(owed_since_, {});
+  const std::map<BanSubject, Time> before = std::exchange(owed_since_, {});
   Time oldest = now;
-  const auto owe = [&](const Subject& subject, const Record* told, bool on) {
+  const auto owe = [&](const BanSubject& subject, const OutputRecord* told, bool on) {
     const auto known = before.find(subject);
     const Time since = owed_since_[subject] = known == before.end() ? now : known->second;
     const std::size_t count = arrears.count += now - since > kOverdue ? 1 : 0;
@@ -454,13 +455,13 @@ Coordinator::Arrears Coordinator::arrears(Time now) {
   };
   plan(now);
   for (const RecordKind kind : kNotices) {
-    for (const Record& told : board_.of(kind)) {
+    for (const OutputRecord& told : board_.of(kind)) {
       if ((told.on || !is_done(told)) && !is_due(told)) {
         owe(told.subject, &told, false);
       }
     }
-    for (const Subject& subject : due(kind, now)) {
-      if (const Record* told = board_.find(subject); told == nullptr || !told->on || !is_done(*told)) {
+    for (const BanSubject& subject : due(kind, now)) {
+      if (const OutputRecord* told = board_.find(subject); told == nullptr || !told->on || !is_done(*told)) {
         owe(subject, told, true);
       }
     }
@@ -468,4 +469,4 @@ Coordinator::Arrears Coordinator::arrears(Time now) {
   return arrears;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

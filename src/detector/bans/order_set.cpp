@@ -10,10 +10,8 @@
 #include "detector/policy/prefix_search.hpp"
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 /// Over 70 years, and sums of such times do not overflow.
 constexpr std::int64_t kMostNanoseconds = INT64_MAX / 4;
@@ -395,4 +393,4 @@ OrderSet OrderSet::of_stored(auto stored) {
   return set;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

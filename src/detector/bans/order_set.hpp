@@ -16,7 +16,7 @@
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A stamp is a time in these units, above twice the id of the actor that made it. The end of a script adds one.
 inline constexpr Duration kStampUnit = std::chrono::microseconds(100);
@@ -24,7 +24,7 @@ inline constexpr unsigned kIdBits = 16;
 /// No clock reaches it, and later stamps still fit.
 inline constexpr std::uint64_t kLastStamp = std::uint64_t{1} << 63U;
 /// Before any flood, by any actor's clock.
-inline constexpr Time kLongAgo{-std::chrono::years(30)};
+inline constexpr Time kAgesAgo{-std::chrono::years(30)};
 
 /// The run of the actor that took an order, and the order's number in that run, from 1.
 struct OrderId {
@@ -68,14 +68,14 @@ struct Order {
   /// For a ban that took the place of an exemption: how long before `given` that ended. What it voided stays void.
   std::optional<Duration> after_exemption;
   /// The parts of a diversion that have been lifted. Copies of one order join theirs.
-  std::set<ingest::Prefix> lifted_parts;
+  std::set<Prefix> lifted_parts;
   /// The length of the prefixes that a diversion announces, and how often new rules have changed it. The copy with more
   /// changes stands. It is zero for an order of release 0.9.0 or before, which is filed under one announced prefix.
   std::uint8_t length = 0;
   std::uint32_t length_changes = 0;
 
   /// The prefixes that it bans, in order, if it is filed under `ordered`.
-  [[nodiscard]] std::vector<ingest::Prefix> parts(const ingest::Prefix& ordered) const;
+  [[nodiscard]] std::vector<Prefix> parts(const Prefix& ordered) const;
   [[nodiscard]] bool is_ban() const { return kind != Kind::kExemption; }
   [[nodiscard]] Time end() const { return given + lasts; }
   [[nodiscard]] std::optional<Time> ban_end() const {
@@ -116,13 +116,11 @@ class OrderSet {
   /// Replaces the prefix's order. With no prefix it is an unban of all, and lifts every ban with an earlier stamp.
   /// An unban also lifts what earlier diversions announce within its prefix.
   /// A run's orders must be added by rising number.
-  void add(const std::optional<ingest::Prefix>& prefix, Order order);
+  void add(const std::optional<Prefix>& prefix, Order order);
   void add(std::vector<Request> requests);
-  void lift(const ingest::Prefix& prefix) { live_.erase(prefix); }
-  void lift_part(const ingest::Prefix& prefix, const ingest::Prefix& part) {
-    live_.at(prefix).lifted_parts.insert(part);
-  }
-  void set_lengths(const std::map<ingest::Prefix, unsigned>& lengths);
+  void lift(const Prefix& prefix) { live_.erase(prefix); }
+  void lift_part(const Prefix& prefix, const Prefix& part) { live_.at(prefix).lifted_parts.insert(part); }
+  void set_lengths(const std::map<Prefix, unsigned>& lengths);
   /// For a copy from a backup. `stamp` is above that of every order from before the restore. Until settle_restore(), no
   /// such ban is in force even if a folder has it too, since that folder may have missed its unban.
   void suspend_bans(std::uint64_t stamp);
@@ -138,15 +136,15 @@ class OrderSet {
   void shift(Duration offset, Order::Dating dating, Time now);
 
   /// Each under the prefix that the operator named.
-  [[nodiscard]] const std::map<ingest::Prefix, Order>& live() const { return live_; }
-  [[nodiscard]] const Order* find(const ingest::Prefix& prefix) const;
+  [[nodiscard]] const std::map<Prefix, Order>& live() const { return live_; }
+  [[nodiscard]] const Order* find(const Prefix& prefix) const;
   /// Order::exemption_end() of the prefix's order, unless a later diversion that was widened to this prefix stands.
   /// That names only a part of it, so it puts the exemption out of force without ending it.
-  [[nodiscard]] std::optional<Time> exemption_end(const ingest::Prefix& prefix, Time now) const;
-  [[nodiscard]] bool exempts(const ingest::Prefix& prefix, Time now) const;
-  [[nodiscard]] std::set<ingest::Prefix> exempt_at(Time now) const;
+  [[nodiscard]] std::optional<Time> exemption_end(const Prefix& prefix, Time now) const;
+  [[nodiscard]] bool exempts(const Prefix& prefix, Time now) const;
+  [[nodiscard]] std::set<Prefix> exempt_at(Time now) const;
   /// Of the prefix's order, if it has one.
-  [[nodiscard]] Author author_of(const ingest::Prefix& prefix) const;
+  [[nodiscard]] Author author_of(const Prefix& prefix) const;
   [[nodiscard]] const Order* last_unban_of_all() const { return unban_of_all_ ? &*unban_of_all_ : nullptr; }
   [[nodiscard]] const Request* request(std::uint64_t digest) const;
   [[nodiscard]] bool has_seen(const OrderId& id) const;
@@ -169,7 +167,7 @@ class OrderSet {
   void apply_unban_of_all();
   /// Lifts what the diversions announce within the prefixes of later unbans.
   void apply_unbans();
-  void apply_unban(const ingest::Prefix& prefix, const Order& unban);
+  void apply_unban(const Prefix& prefix, const Order& unban);
   void merge_requests(const std::vector<Request>& more);
   /// Whether this copy, which has `own` for the same prefix, knows that the order's request is undone, or the order
   /// over.
@@ -178,7 +176,7 @@ class OrderSet {
   /// Which of two copies' orders for one prefix stands. Either may be null.
   [[nodiscard]] std::optional<Order> survivor(const Order* own, const OrderSet& other, const Order* theirs) const;
 
-  std::map<ingest::Prefix, Order> live_;
+  std::map<Prefix, Order> live_;
   std::optional<Order> unban_of_all_;
   /// For each run, the number of its last order.
   std::map<std::uint64_t, std::uint64_t> seen_;
@@ -190,4 +188,4 @@ class OrderSet {
   std::uint64_t settled_ = 0;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -2,7 +2,7 @@
 
 #include "detector/bans/stored.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 struct StoredOrders {
@@ -75,4 +75,4 @@ void OrderStore::refresh(std::optional<OrderSet>& known, Time now, Duration wall
   cached_ = std::move(*cell);
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include "detector/bans/order_set.hpp"
 #include "protocol/control/register.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// How long an actor's call to the register may take.
 inline constexpr Duration kRegisterLimit = std::chrono::seconds(2);
@@ -35,4 +35,4 @@ class OrderStore {
   Cell cached_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

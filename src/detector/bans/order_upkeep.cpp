@@ -6,10 +6,8 @@
 #include "detector/bans/coordinator.hpp"
 #include "detector/policy/prefix_search.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 /// An actor may be this late with a proof, so an exemption is kept for this long after the leases that it could void.
 constexpr Duration kLatestProof = std::chrono::minutes(1);
@@ -208,4 +206,4 @@ std::vector<Exemption> Coordinator::exemptions(Time now) {
   return exemptions;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

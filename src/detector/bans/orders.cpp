@@ -9,10 +9,9 @@
 #include "detector/bans/coordinator.hpp"
 #include "detector/policy/prefix_search.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Prefix;
 using enum CommandResult::Outcome;
 
 /// One text, such as a ticket's number, may serve different orders.
@@ -326,7 +325,7 @@ CommandResult Coordinator::unban(const Command& command, bool knows_all, Time no
   const bool has_ban = is_banned(old, now) || plan_.called_for.contains(prefix) || is_diverted_into(prefix) ||
                        first_within(plan_.upheld.diversions, prefix) != nullptr;
   const bool gives_up =
-      !has_ban && std::ranges::any_of(board_.of(RecordKind::kScript, {prefix}), [](const Record& told) {
+      !has_ban && std::ranges::any_of(board_.of(RecordKind::kScript, {prefix}), [](const OutputRecord& told) {
         return !told.on && (told.failed || (told.runner && told.runs > 1));
       });
   // One out of reach may enforce a ban that this one lacks.
@@ -452,4 +451,4 @@ std::optional<std::string> Coordinator::shortfall(const Prefix& prefix, bool ban
   return unconfirmed_for(prefix, now).empty() ? std::optional("") : std::nullopt;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

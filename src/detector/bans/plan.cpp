@@ -8,7 +8,7 @@
 #include "detector/bans/exabgp.hpp"
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// `leases` are one target's, with those of floods that go on first. An order decides the route. Otherwise a blackhole
@@ -49,8 +49,8 @@ void add_figures(std::span<const Lease* const> leases, Time now, Plan::Item& ite
 }
 
 /// Notes whether this actor upholds a ban, and whether it is undecided. True if all uphold it, and it is decided.
-bool judge(const ingest::Prefix& prefix, const Handling& handling, const Plan::Basis& basis,
-           const Crew::Dissent& dissent, Plan& plan) {
+bool judge(const Prefix& prefix, const Handling& handling, const Plan::Basis& basis, const ActorCrew::Dissent& dissent,
+           Plan& plan) {
   const bool may_ban = basis.may_ban(prefix, handling);
   if (!may_ban && !basis.is_undecided(prefix, handling)) {
     return false;
@@ -74,7 +74,7 @@ void call_for_orders(const OrderSet& orders, Time now, Plan& plan) {
 }
 
 /// Several orders may meet in one route. The one that names that very prefix decides it, or else the earliest.
-void add_order(const ingest::Prefix& part, Plan::Item item, Plan& plan) {
+void add_order(const Prefix& part, Plan::Item item, Plan& plan) {
   Plan::Item& joint = plan.bans.try_emplace({part}, item).first->second;
   const auto rank = [&](const Plan::Item& it) { return std::pair(it.ordered != part, it.since); };
   if (rank(item) < rank(joint)) {
@@ -86,13 +86,13 @@ void add_order(const ingest::Prefix& part, Plan::Item item, Plan& plan) {
   }
 }
 
-void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now,
+void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const ActorCrew::Dissent& dissent, Time now,
                       Plan& plan) {
   for (const auto& [prefix, order] : orders.live()) {
     if (!order.bans_at(now)) {
       continue;
     }
-    for (const ingest::Prefix& part : order.parts(prefix)) {
+    for (const Prefix& part : order.parts(prefix)) {
       // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
       if (judge(part, order.handling, basis, dissent, plan) && orders.is_in_force(order) && !basis.withholds_bans) {
         add_order(
@@ -109,8 +109,9 @@ void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Cr
   }
 }
 
-void add_leases(const Board& board, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now, Plan& plan) {
-  std::map<Target, std::vector<const Lease*>> standing;
+void add_leases(const BanBoard& board, const Plan::Basis& basis, const ActorCrew::Dissent& dissent, Time now,
+                Plan& plan) {
+  std::map<BanTarget, std::vector<const Lease*>> standing;
   for (const Lease& lease : board.leases()) {
     const auto& [target, filter, handling] = lease.remedy;
     if (plan.exemption_ends.voids(lease)) {
@@ -136,7 +137,7 @@ void add_leases(const Board& board, const Plan::Basis& basis, const Crew::Dissen
 }
 
 /// Bans by hand go first, then floods that were seen lately, then the rest. Among floods, the larger goes first.
-std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
+std::vector<Route> routes_in_line(const std::map<BanTarget, Plan::Item>& bans) {
   std::vector<std::pair<std::tuple<bool, bool, double, std::uint64_t>, Route>> aged;
   for (const auto& [target, item] : bans) {
     const bool by_alert = !item.ordered;
@@ -167,12 +168,12 @@ ExemptionEnds::ExemptionEnds(const OrderSet& orders, Time now) {
   }
 }
 
-Time ExemptionEnds::of(const Target& target, const Handling& handling) const {
-  Time end = kLongAgo;
+Time ExemptionEnds::of(const BanTarget& target, const Handling& handling) const {
+  Time end = kAgesAgo;
   if (!target.prefix) {
     return end;
   }
-  const ingest::Prefix& prefix = *target.prefix;
+  const Prefix& prefix = *target.prefix;
   for (auto inner = ends_.lower_bound(prefix); inner != ends_.end() && prefix.contains(inner->first); ++inner) {
     const auto& [time, lifted] = inner->second;
     const bool was_such = !lifted.response.empty() && (!lifted.diverts || lifted.response == handling.response);
@@ -186,13 +187,13 @@ Time ExemptionEnds::of(const Target& target, const Handling& handling) const {
   return end;
 }
 
-Plan Plan::for_watching(const Board& board, Time now) {
+Plan Plan::for_watching(const BanBoard& board, Time now) {
   Plan plan;
   call_for_orders(board.orders(), now, plan);
   return plan;
 }
 
-Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
+Plan Plan::of(const BanBoard& board, const Basis& basis, const ActorCrew::Dissent& dissent, Time now) {
   Plan plan;
   call_for_orders(board.orders(), now, plan);
   plan.exemption_ends = ExemptionEnds(board.orders(), now);
@@ -213,4 +214,4 @@ Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& disse
   return plan;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -13,10 +13,10 @@
 #include "detector/bans/crew.hpp"
 #include "detector/policy/config.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A question to this actor's rules, about such a ban of a prefix.
-using Holds = std::function<bool(const ingest::Prefix&, const Handling&)>;
+using Holds = std::function<bool(const Prefix&, const Handling&)>;
 
 /// When the exemptions end, those that have ended included.
 class ExemptionEnds {
@@ -26,7 +26,7 @@ class ExemptionEnds {
 
   /// The last end among those that overlap the target, or kLongAgo.
   /// A diversion drops nothing, so of those inside it only the unbans of such a diversion count.
-  [[nodiscard]] Time of(const Target& target, const Handling& handling) const;
+  [[nodiscard]] Time of(const BanTarget& target, const Handling& handling) const;
   [[nodiscard]] bool voids(const Lease& lease) const {
     return lease.flood.proved_from <= of(lease.remedy.target, lease.remedy.handling);
   }
@@ -38,7 +38,7 @@ class ExemptionEnds {
     Handling lifted;
   };
 
-  std::map<ingest::Prefix, End> ends_;
+  std::map<Prefix, End> ends_;
   std::set<unsigned> lengths_;
 };
 
@@ -49,16 +49,16 @@ struct Plan {
     /// Whether it may not only because this actor has yet to read the changes of prefixes.
     Holds is_undecided;
     /// The response that drops a prefix's traffic where its order names none, or empty.
-    std::function<std::string(const ingest::Prefix&)> dropping_response;
+    std::function<std::string(const Prefix&)> dropping_response;
     const ActionConfig* config = nullptr;
     /// It upholds them for the others, and has no route.
     bool withholds_bans = false;
   };
   struct Item {
     /// The prefix of the order that decides its route, if it is by hand.
-    std::optional<ingest::Prefix> ordered;
+    std::optional<Prefix> ordered;
     /// Those of all its orders, by their stamps.
-    std::map<std::uint64_t, ingest::Prefix> orders;
+    std::map<std::uint64_t, Prefix> orders;
     /// It has a route that drops all of its traffic.
     bool blackhole = false;
     Handling handling;
@@ -78,16 +78,16 @@ struct Plan {
   };
 
   /// What the board calls for, what this actor's rules uphold of that, and what every actor's rules do.
-  std::set<ingest::Prefix> called_for;
+  std::set<Prefix> called_for;
   BanSet upheld;
   BanSet agreed;
   /// The bans that this actor cannot judge yet. It upholds them for the others, but has no route.
   BanSet undecided;
-  std::map<Target, Item> bans;
+  std::map<BanTarget, Item> bans;
   /// Each with its route_id().
   std::map<Route, std::uint64_t> routes;
   /// For those of the routes that are no usual blackholes.
-  std::map<ingest::Prefix, Response> responses;
+  std::map<Prefix, Response> responses;
   /// The routes that wait for room, next in line first.
   std::vector<Route> waiting;
   ExemptionEnds exemption_ends;
@@ -95,8 +95,8 @@ struct Plan {
   Time lasts_until = Time::max();
 
   /// That of rules that name no outputs. It only knows which bans by hand are called for.
-  static Plan for_watching(const Board& board, Time now);
-  static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
+  static Plan for_watching(const BanBoard& board, Time now);
+  static Plan of(const BanBoard& board, const Basis& basis, const ActorCrew::Dissent& dissent, Time now);
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <utility>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 constexpr Duration kProblemsLast = std::chrono::minutes(5);
@@ -82,4 +82,4 @@ std::vector<std::string> Report::problems() const {
   return problems;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 
 #include "tallycast/node.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 enum class Event : std::uint8_t {
   kBan,
@@ -65,4 +65,4 @@ class Report {
   Condition condition_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 std::vector<std::uint16_t> RollCall::lacking(bool is_saved) {
   const bool has_restarted =
@@ -29,4 +29,4 @@ std::vector<std::uint16_t> RollCall::unheard() const {
   return actors;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 
 #include "detector/bans/crew.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// An actor that is cut off keeps its bans, so no quorum and no wait can stand in for its own word.
 ///
@@ -18,7 +18,7 @@ namespace tallycast::act {
 class RollCall {
  public:
   /// For the orders that the board has now. Both must outlive it.
-  RollCall(Board& board, const Crew& crew) : board_(&board), crew_(&crew), serial_(board.orders_serial()) {}
+  RollCall(BanBoard& board, const ActorCrew& crew) : board_(&board), crew_(&crew), serial_(board.orders_serial()) {}
 
   /// The actors whose word is missing. Call it after each message. The unban is confirmed once it returns none with
   /// `is_saved`, which says that the witnesses have it.
@@ -27,11 +27,11 @@ class RollCall {
  private:
   [[nodiscard]] std::vector<std::uint16_t> unheard() const;
 
-  Board* board_;
-  const Crew* crew_;
+  BanBoard* board_;
+  const ActorCrew* crew_;
   std::uint64_t serial_;
   /// Empty until the second round.
   std::map<std::uint16_t, std::optional<std::uint64_t>> lives_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 #include "detector/bans/order_store.hpp"
 #include "detector/bans/stored.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::string_view kCellName = "ban-scripts";
@@ -40,7 +40,7 @@ ScriptLogStore::Entries entries_in(std::string_view value) {
   const auto log = decode_stored<StoredLog<Version>>(value, "the witnesses' records of scripts");
   ScriptLogStore::Entries entries;
   for (const auto& [host, prefix, script, stamp, response, diverts] : log.entries) {
-    const Subject subject{.kind = RecordKind::kScript, .target = {prefix.checked()}, .name = script};
+    const BanSubject subject{.kind = RecordKind::kScript, .target = {prefix.checked()}, .name = script};
     entries.push_back({host, subject, stamp, {{response.begin(), response.end()}, diverts}});
   }
   return entries;
@@ -57,9 +57,9 @@ std::string value_of(const ScriptLogStore::Entries& entries) {
 
 }  // namespace
 
-Record ScriptLog::Entry::added_to(const Record* known) const {
+OutputRecord ScriptLog::Entry::added_to(const OutputRecord* known) const {
   // The script may never have started, so a ban that is still due is run again, unless another host has run it.
-  Record record{.subject = script, .stamp = stamp, .on = true, .since = stamp, .in_doubt = true, .action = stamp};
+  OutputRecord record{.subject = script, .stamp = stamp, .on = true, .since = stamp, .in_doubt = true, .action = stamp};
   record.handling = handling;
   if (known != nullptr && known->on) {
     record = *known;
@@ -68,7 +68,7 @@ Record ScriptLog::Entry::added_to(const Record* known) const {
   return record;
 }
 
-void ScriptLog::follow(const std::map<Subject, Handling>& scripts, const std::function<std::uint64_t()>& stamp,
+void ScriptLog::follow(const std::map<BanSubject, Handling>& scripts, const std::function<std::uint64_t()>& stamp,
                        Time now) {
   const auto is_same = [](const auto& script, const auto& slot) {
     return script.first == slot.first && script.second == slot.second.handling;
@@ -77,7 +77,7 @@ void ScriptLog::follow(const std::map<Subject, Handling>& scripts, const std::fu
     return;
   }
   const Slot added{stamp(), ++revision_, now + kLongestWait};
-  const std::map<Subject, Slot> before = std::exchange(slots_, {});
+  const std::map<BanSubject, Slot> before = std::exchange(slots_, {});
   for (const auto& [script, handling] : scripts) {
     const auto known = before.find(script);
     Slot slot = known == before.end() ? added : known->second;
@@ -86,7 +86,7 @@ void ScriptLog::follow(const std::map<Subject, Handling>& scripts, const std::fu
   }
 }
 
-void ScriptLog::release(const Subject& script) {
+void ScriptLog::release(const BanSubject& script) {
   held_.erase(script);
   revision_ += slots_.erase(script);
 }
@@ -100,7 +100,7 @@ std::vector<ScriptLog::Entry> ScriptLog::entries() const {
   return entries;
 }
 
-bool ScriptLog::may_run(const Subject& script, Time now) const {
+bool ScriptLog::may_run(const BanSubject& script, Time now) const {
   const auto slot = slots_.find(script);
   return slot != slots_.end() && (slot->second.revision <= saved_ || now >= slot->second.due);
 }
@@ -137,4 +137,4 @@ std::optional<ScriptLogStore::Entries> ScriptLogStore::exchange(const std::optio
   return entries;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "detector/bans/board.hpp"
 #include "protocol/control/register.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// One actor's part of the log, and how much of that is saved. It has no I/O and no clock.
 class ScriptLog {
@@ -22,24 +22,24 @@ class ScriptLog {
 
   struct Entry {
     std::uint16_t host = 0;
-    Subject script;
+    BanSubject script;
     /// From before the run.
     std::uint64_t stamp = 0;
     Handling handling;
 
     /// A record to merge with a board's, which is null if it has none.
-    [[nodiscard]] Record added_to(const Record* known) const;
+    [[nodiscard]] OutputRecord added_to(const OutputRecord* known) const;
   };
 
   explicit ScriptLog(std::uint16_t host) : host_(host) {}
 
   /// `scripts` are the bans that this host holds or is about to run. New ones get a new stamp.
-  void follow(const std::map<Subject, Handling>& scripts, const std::function<std::uint64_t()>& stamp, Time now);
+  void follow(const std::map<BanSubject, Handling>& scripts, const std::function<std::uint64_t()>& stamp, Time now);
   /// This host may have run the ban script, and only the end of its own unban script releases it. A ban after that gets
   /// a new entry, or that unban would pass for its end.
-  void hold(const Subject& script) { held_.insert(script); }
-  void release(const Subject& script);
-  [[nodiscard]] const std::set<Subject>& held() const { return held_; }
+  void hold(const BanSubject& script) { held_.insert(script); }
+  void release(const BanSubject& script);
+  [[nodiscard]] const std::set<BanSubject>& held() const { return held_; }
   [[nodiscard]] std::vector<Entry> entries() const;
   /// It rises with each change of entries().
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
@@ -47,7 +47,7 @@ class ScriptLog {
   [[nodiscard]] bool is_saved() const { return saved_ == revision_; }
 
   /// True once the ban's entry is saved, or has waited for kLongestWait.
-  [[nodiscard]] bool may_run(const Subject& script, Time now) const;
+  [[nodiscard]] bool may_run(const BanSubject& script, Time now) const;
   /// When the next such wait ends, or Time::max().
   [[nodiscard]] Time next_due(Time now) const;
 
@@ -60,8 +60,8 @@ class ScriptLog {
   };
 
   std::uint16_t host_;
-  std::map<Subject, Slot> slots_;
-  std::set<Subject> held_;
+  std::map<BanSubject, Slot> slots_;
+  std::set<BanSubject> held_;
   std::uint64_t revision_ = 0;
   std::uint64_t saved_ = 0;
 };
@@ -84,4 +84,4 @@ class ScriptLogStore {
   Cell cached_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -10,10 +10,10 @@
 #include <utility>
 #include <vector>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 template <typename Key, typename Value>
-class Slots {
+class SerialSlots {
   struct Slot {
     Value value;
     std::uint64_t serial = 0;
@@ -79,4 +79,4 @@ class Slots {
   std::map<std::uint64_t, Key> by_serial_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -10,18 +10,18 @@
 #include "protocol/wire/bytes.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 struct StoredPrefix {
-  ingest::Address address;
+  Address address;
   std::uint8_t length = 0;
 
-  static StoredPrefix of(const ingest::Prefix& prefix) {
+  static StoredPrefix of(const Prefix& prefix) {
     return {prefix.address(), static_cast<std::uint8_t>(prefix.length())};
   }
   /// Throws Error if it is none.
-  [[nodiscard]] ingest::Prefix checked() const {
-    if (address.family > ingest::Family::kIpv6 || length > address.width()) {
+  [[nodiscard]] Prefix checked() const {
+    if (address.family > Family::kIpv6 || length > address.width()) {
       throw Error("a stored prefix is malformed");
     }
     return {address, length};
@@ -53,4 +53,4 @@ Stored decode_stored(std::string_view text, std::string_view what) {
   return std::move(*stored);
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 
 #include "protocol/wire/sha256.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::uint8_t kFormat = 2;
@@ -169,4 +169,4 @@ Swap::Outcome CellLog::append(ControlRegister& to, Bytes more, Duration limit) {
   return swap.outcome;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 
 #include "protocol/control/register.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 using PieceId = std::array<std::uint8_t, 12>;
 
@@ -62,4 +62,4 @@ inline Bytes bytes_of(std::string_view text) {
 }
 inline std::string text_of(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,21 +5,21 @@
 #include "detector/config/host_rules.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
-Configuration Configuration::of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules, Fit fit) {
+Configuration Configuration::of(std::shared_ptr<const PrefixTable> table, RulesFile rules, Fit fit) {
   Configuration made{std::move(table), std::move(rules)};
   if (made.awaits_prefixes() && made.rules.is_apply_over && made.table->is_confirmed()) {
     made.rules.prefix_changes = 0;
   }
-  act::Misfits misfits;
+  Misfits misfits;
   made.compiled = made.rules.compile(*made.table, &misfits);
   made.compiled.names = made.table->names();
   made.misfit = misfits.empty() ? "" : fmt::format("{}: {}", made.rules.file.string(), misfits.front());
   return fit == Fit::kAny || made.misfit.empty() ? std::move(made) : throw Error(made.misfit);
 }
 
-Configuration Configuration::load(const Settings& settings, std::shared_ptr<const ingest::PrefixTable> table) {
+Configuration Configuration::load(const Settings& settings, std::shared_ptr<const PrefixTable> table) {
   return of(std::move(table), HostRules::load(settings).rules, Fit::kWhole);
 }
 
@@ -29,11 +29,11 @@ Configuration Configuration::with(RulesFile next, Fit fit) const {
   return of(table, std::move(next), fit);
 }
 
-void Configuration::require_fit(const ingest::PrefixTable& now, const ingest::PrefixTable& next) const try {
-  naming_file(rules.file, [&] { act::require_rules_kept(rules.policy, now, next); });
+void Configuration::require_fit(const PrefixTable& now, const PrefixTable& next) const try {
+  naming_file(rules.file, [&] { require_rules_kept(rules.policy, now, next); });
   // Rules may name prefixes that a restore has taken away, and those can be added again one at a time.
-  act::Misfits before;
-  act::Misfits after;
+  Misfits before;
+  Misfits after;
   std::ignore = rules.compile(now, &before);
   std::ignore = rules.compile(next, &after);
   std::ranges::sort(before);
@@ -46,4 +46,4 @@ void Configuration::require_fit(const ingest::PrefixTable& now, const ingest::Pr
   throw Error(fmt::format("the rules would not fit: {}", error.what()));
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 
 #include "protocol/machine/places.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 bool has_region(const Cluster& cluster, const std::string& name) {
   const auto touches = [&](const PathSpec& path) { return std::ranges::count(path.between, name) != 0; };
@@ -28,4 +28,4 @@ std::vector<NodeName> nearest_first(std::vector<NodeName> nodes, const Cluster& 
   return nodes;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

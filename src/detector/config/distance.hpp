@@ -7,7 +7,7 @@
 
 #include "detector/config/node_name.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// The round trips of a call on a new connection: one each for TCP, for TLS and for the call.
 inline constexpr int kTripsInCall = 3;
@@ -25,4 +25,4 @@ std::optional<Duration> usual_age(const Cluster& cluster);
 /// Those at one distance keep their order. A `from` that the cluster lacks is taken to be in the first region.
 std::vector<NodeName> nearest_first(std::vector<NodeName> nodes, const Cluster& cluster, NodeName from);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

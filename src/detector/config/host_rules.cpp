@@ -5,7 +5,7 @@
 #include "detector/policy/unnamed_path.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 namespace {
 
@@ -59,14 +59,14 @@ HostRules HostRules::load(const Settings& settings) {
     if (const std::filesystem::path applied = std::exchange(path, {}); !applied.empty()) {
       section.read(key, path);
       section.read(key, text);
-      path = path.empty() ? act::kUnnamedPath : path;
+      path = path.empty() ? kUnnamedPath : path;
       if (path != applied) {
         others.push_back(applied);
       }
     }
     return text;
   };
-  act::ActionConfig& actions = host.rules.actions;
+  ActionConfig& actions = host.rules.actions;
   if (!actions.watch_only()) {
     Section own = own_actions(settings);
     actions.json_lines_text = keep_local(own, "json_lines", actions.json_lines);
@@ -81,4 +81,4 @@ HostRules HostRules::load(const Settings& settings) {
   return host;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 
 #include "detector/config/rules_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 struct HostRules {
   RulesFile rules;
@@ -19,4 +19,4 @@ struct HostRules {
   static HostRules load(const Settings& settings);
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Keeps fields in the order written, and 64-bit integers exact.
 using Json = nlohmann::ordered_json;
@@ -35,4 +35,4 @@ inline Json milliseconds_json(std::optional<Duration> span) {
   return static_cast<double>(std::chrono::ceil<std::chrono::microseconds>(*span).count()) / 1000;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

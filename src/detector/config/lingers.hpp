@@ -7,7 +7,7 @@
 
 #include "detector/config/settings.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 struct LeastLinger {
   Duration span{};
@@ -18,4 +18,4 @@ struct LeastLinger {
 /// By ingress. Within a shorter linger, a flood's next report might not be due yet, or a failed input not be noticed.
 std::map<std::uint16_t, LeastLinger> least_lingers(const Settings& settings);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

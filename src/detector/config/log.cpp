@@ -11,7 +11,7 @@
 #include <thread>
 #include <utility>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostWaitingLines = 1000;
@@ -83,4 +83,4 @@ void log(NodeName node, std::string_view text) {
   writer.add(fmt::format("{:%FT%TZ} {}: {}\n", fmt::gmtime(std::time(nullptr)), node.to_string(), text));
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -8,11 +8,8 @@
 #include <string>
 #include <vector>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Measuring;
-using ingest::Sends;
 
 constexpr std::chrono::milliseconds kLongestHold = std::chrono::minutes(1);
 /// With some delay on top, an interval must still be short enough for a rate.
@@ -69,7 +66,7 @@ std::optional<std::vector<std::uint32_t>> read_border_ports(Keys& keys) {
   return ports;
 }
 
-ingest::Sampling read_sampling(Keys& keys) {
+Sampling read_sampling(Keys& keys) {
   const std::string key = "sampling";
   keys.require(key, "write 1000 if the router measures one packet in 1,000, or 1 if it measures all");
   std::vector<std::uint32_t> rates(1);
@@ -101,9 +98,9 @@ Measuring read_measuring(std::span<Section> tables) {
   Keys keys(tables);
   Measuring measuring;
   keys.require("sends", R"(write "sflow", or for IPFIX and NetFlow "flows" or "headers")");
-  keys.choose("sends", ingest::kSendsNames, measuring.sends);
+  keys.choose("sends", kSendsNames, measuring.sends);
   measuring.border_ports = read_border_ports(keys);
-  keys.choose("samples", ingest::kSamplesNames, measuring.samples);
+  keys.choose("samples", kSamplesNames, measuring.samples);
   measuring.sampling = read_sampling(keys);
   read_timeout(keys, measuring);
   keys.read("mtu", measuring.mtu);
@@ -124,4 +121,4 @@ Measuring read_measuring(std::span<Section> tables) {
   return measuring;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

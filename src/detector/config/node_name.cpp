@@ -8,7 +8,7 @@
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/cluster_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 [[noreturn]] void no_such_node(const Cluster& cluster, Role role, std::string_view text) {
@@ -20,12 +20,12 @@ namespace {
 
 NodeName NodeName::find(const Cluster& cluster, Role role, std::string_view text) {
   const std::vector<NodeSpec>& nodes = cluster.nodes(role);
-  const std::optional<unsigned> number = ingest::parse_number(text);
+  const std::optional<unsigned> number = parse_number(text);
   // A retired replica's name may be in use again.
   const auto named = std::ranges::max_element(
       nodes, {}, [&](const NodeSpec& node) { return std::pair(node.name == text, !node.retired); });
   if (number ? *number >= nodes.size() : text.empty() || named == nodes.end() || named->name != text) {
-    no_such_node(cluster, role, number ? std::string(text) : ingest::quote(text));
+    no_such_node(cluster, role, number ? std::string(text) : quote(text));
   }
   return {role, static_cast<std::uint16_t>(number.value_or(named - nodes.begin()))};
 }
@@ -80,4 +80,4 @@ std::string list(std::span<const NodeName> nodes, const Cluster& cluster) {
   return fmt::format("{}{}", fmt::join(names, ", "), rest);
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 struct NodeName {
   Role role{};
@@ -37,4 +37,4 @@ std::vector<NodeName> names_of(const Cluster& cluster);
 /// As "replica 1, replica 2 (fra1) and 7 more".
 std::string list(std::span<const NodeName> nodes, const Cluster& cluster);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

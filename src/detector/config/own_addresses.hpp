@@ -9,7 +9,7 @@
 
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// The IPv4 addresses of the calling thread's network, as they were when it was made.
 class OwnAddresses {
@@ -36,4 +36,4 @@ class OwnAddresses {
   std::set<in_addr_t> addresses_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

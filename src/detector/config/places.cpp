@@ -6,7 +6,7 @@
 
 #include "runtime/config/cluster_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 std::string with_places(std::string cluster_text, const NodePlaces& places) try {
   toml::table root = places.empty() ? toml::table() : toml::parse(cluster_text);
@@ -26,4 +26,4 @@ std::string with_places(std::string cluster_text, const NodePlaces& places) try 
   throw Error(error.what());
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

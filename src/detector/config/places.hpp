@@ -6,7 +6,7 @@
 
 #include "detector/config/node_name.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 struct NodePlace {
   std::string address;
@@ -21,4 +21,4 @@ using NodePlaces = std::map<NodeName, NodePlace>;
 /// The text loses its comments if this changes it. Throws Error if it is not TOML.
 std::string with_places(std::string cluster_text, const NodePlaces& places);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

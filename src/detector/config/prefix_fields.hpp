@@ -9,16 +9,16 @@
 #include "detector/prefixes/prefix.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// A TOML list of prefixes, or none if the key is absent.
-inline std::vector<ingest::Prefix> read_prefixes(Section& section, std::string_view key) {
+inline std::vector<Prefix> read_prefixes(Section& section, std::string_view key) {
   std::vector<std::string> texts;
   section.read(key, texts);
-  std::vector<ingest::Prefix> prefixes;
+  std::vector<Prefix> prefixes;
   for (const std::string& text : texts) {
     try {
-      prefixes.push_back(ingest::Prefix::parse(text));
+      prefixes.push_back(Prefix::parse(text));
     } catch (const Error& error) {
       section.fail(key, fmt::format("has a bad prefix: {}", error.what()));
     }
@@ -26,4 +26,4 @@ inline std::vector<ingest::Prefix> read_prefixes(Section& section, std::string_v
   return prefixes;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
-void require_provable(const act::TargetRules& limits, const ingest::Routers& routers) {
-  const auto joining = std::ranges::find_if(routers.all(), [](const ingest::Router& router) {
-    return router.measuring.sends == ingest::Sends::kFlows && router.measuring.has_border();
+void require_provable(const TargetRules& limits, const Routers& routers) {
+  const auto joining = std::ranges::find_if(routers.all(), [](const Router& router) {
+    return router.measuring.sends == Sends::kFlows && router.measuring.has_border();
   });
-  const auto of_flags = std::ranges::find_if(limits.all(), [](const act::TargetRule& one) {
+  const auto of_flags = std::ranges::find_if(limits.all(), [](const TargetPolicy& one) {
     return one.match.tcp_flags && (one.rule.limit.packets_per_s > 0 || one.rule.limit.bits_per_s > 0);
   });
   if (joining != routers.all().end() && of_flags != limits.all().end()) {
@@ -18,7 +18,7 @@ void require_provable(const act::TargetRules& limits, const ingest::Routers& rou
         "the limit on {} cannot be proved, since the exporter {} sends flows. A flow's record joins the TCP flags of "
         "all its packets, so one ACK hides any flood. Limit TCP by its protocol and ports instead, or have that router "
         "send sFlow or sampled headers",
-        act::describe(of_flags->match), joining->name));
+        describe(of_flags->match), joining->name));
   }
 }
 
@@ -29,9 +29,9 @@ void require_dropping(const Settings& settings) {
       cause = fmt::format("the input at {} only hears what routers export", input.listener->listen);
     } else if (input.interface.empty()) {
       cause = fmt::format("the input {} is a capture file", input.pcap.string());
-    } else if (input.inside.tunnel != ingest::Tunnel::kNone) {
+    } else if (input.inside.tunnel != Tunnel::kNone) {
       cause = fmt::format("the input {} only sees copies in a tunnel", input.interface);
-    } else if (input.capture == ingest::CaptureWay::kRing) {
+    } else if (input.capture == CaptureWay::kRing) {
       cause = fmt::format(R"(the input {} has capture = "ring")", input.interface);
     }
     const auto is_retired = [&](std::uint32_t id) { return settings.cluster.replicas.at(id).retired; };
@@ -41,4 +41,4 @@ void require_dropping(const Settings& settings) {
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,12 +5,12 @@
 #include "detector/inputs/router.hpp"
 #include "detector/policy/target_rules.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Throws Error for a limit that a flood at one of these routers could pass unseen.
-void require_provable(const act::TargetRules& limits, const ingest::Routers& routers);
+void require_provable(const TargetRules& limits, const Routers& routers);
 /// Throws Error for an input that cannot drop packets. A flood there would pass, and cost the other ingresses their
 /// share.
 void require_dropping(const Settings& settings);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 #include "detector/config/node_name.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Reads a list of ids, or a list of names. Leaves `ids` alone if the key is absent.
 inline void read_replicas(Section& section, const std::string& key, const Cluster& cluster,
@@ -30,4 +30,4 @@ inline void read_replicas(Section& section, const std::string& key, const Cluste
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -6,10 +6,8 @@
 #include <algorithm>
 #include <set>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 /// By family.
 constexpr std::array kNextHopKeys{"next_hop_v4", "next_hop_v6"};
@@ -22,7 +20,7 @@ bool is_same_address(const std::string& one, const std::string& other) {
 }
 
 /// Nothing shows what routers do with a route, so without `drops` it diverts only where all signs say so.
-bool read_diverts(Section& section, const act::Response& response, const act::Response& blackhole) {
+bool read_diverts(Section& section, const Response& response, const Response& blackhole) {
   const auto has_community = [&](std::string_view end) {
     return std::ranges::any_of(response.communities, [end](const std::string& it) { return it.ends_with(end); });
   };
@@ -43,8 +41,8 @@ bool read_diverts(Section& section, const act::Response& response, const act::Re
   return !drops;
 }
 
-act::Response read_response(Section& section, const act::Response& blackhole) {
-  act::Response response;
+Response read_response(Section& section, const Response& blackhole) {
+  Response response;
   read_route(section, response);
   response.diverts = read_diverts(section, response, blackhole);
   if (!response.diverts) {
@@ -63,9 +61,9 @@ act::Response read_response(Section& section, const act::Response& blackhole) {
 }
 
 /// Gives the response that `key` names, once it has checked that the group can use it.
-const act::Response& chosen(Section& section, std::string_view key, const std::string& name,
-                            const act::ExabgpConfig& exabgp, const act::Group& group) {
-  const act::Response* const response = name == act::kFlowspec ? &exabgp.blackhole : exabgp.response(name);
+const Response& chosen(Section& section, std::string_view key, const std::string& name, const ExabgpConfig& exabgp,
+                       const Group& group) {
+  const Response* const response = name == kFlowspec ? &exabgp.blackhole : exabgp.response(name);
   if (response == nullptr || name.empty()) {
     section.fail(key, fmt::format(R"(is '{}', but must be {}"blackhole", "flowspec" or the name of a [[response]])",
                                   name, key.starts_with("then") ? "" : R"("police", )"));
@@ -79,8 +77,8 @@ const act::Response& chosen(Section& section, std::string_view key, const std::s
   return *response;
 }
 
-void check_sum(Section& section, std::string_view key, const act::ExabgpConfig& exabgp, const act::Group& group) {
-  const act::Response& response = chosen(section, key, group.on_sum, exabgp, group);
+void check_sum(Section& section, std::string_view key, const ExabgpConfig& exabgp, const Group& group) {
+  const Response& response = chosen(section, key, group.on_sum, exabgp, group);
   if (!response.diverts) {
     section.fail(key,
                  fmt::format("is '{}', which drops traffic, but a sum proves no address to be a victim. Name a "
@@ -89,7 +87,7 @@ void check_sum(Section& section, std::string_view key, const act::ExabgpConfig& 
   }
   std::set<Prefix> routes;
   for (const Prefix& prefix : group.prefixes) {
-    const std::vector<Prefix> pieces = response.announced_for(prefix, act::kMostAnnouncements);
+    const std::vector<Prefix> pieces = response.announced_for(prefix, kMostAnnouncements);
     routes.insert(pieces.begin(), pieces.end());
     if (pieces.empty() || routes.size() > exabgp.max_announcements) {
       section.fail(key, fmt::format("needs more routes than max_announcements, which is {}", exabgp.max_announcements));
@@ -98,11 +96,11 @@ void check_sum(Section& section, std::string_view key, const act::ExabgpConfig& 
 }
 
 /// Reads a response, or if that is to police, the one that follows it. Returns the key of what it has read.
-std::string_view read_choice(Section& section, const act::ExabgpConfig& exabgp, std::string_view key,
-                             std::string_view then, bool& polices, std::optional<std::string>& name) {
+std::string_view read_choice(Section& section, const ExabgpConfig& exabgp, std::string_view key, std::string_view then,
+                             bool& polices, std::optional<std::string>& name) {
   section.read(key, name);
   // Rules from before there was policing may have a response of that name.
-  polices = name == detect::kPolice && exabgp.response(*name) == nullptr;
+  polices = name == kPolice && exabgp.response(*name) == nullptr;
   if (!polices && section.has(then)) {
     section.fail(then, fmt::format(R"(needs {} = "police")", key));
   }
@@ -115,24 +113,24 @@ std::string_view read_choice(Section& section, const act::ExabgpConfig& exabgp, 
 
 }  // namespace
 
-void read_route(Section& section, act::Response& response) {
+void read_route(Section& section, Response& response) {
   for (std::size_t family = 0; family < kNextHopKeys.size(); ++family) {
     section.read(kNextHopKeys.at(family), response.next_hops.at(family));
   }
   section.read("communities", response.communities);
 }
 
-void read_responses(Section& top, act::ExabgpConfig& exabgp) {
+void read_responses(Section& top, ExabgpConfig& exabgp) {
   for (Section& section : top.tables("response")) {
     std::string name;
     section.require("name", name);
-    if (name.size() > act::kLongestResponseName || std::ranges::any_of(name, absl::ascii_iscntrl) || name.empty()) {
-      section.fail("name", fmt::format("must be a text of 1 to {} bytes", act::kLongestResponseName));
+    if (name.size() > kLongestResponseName || std::ranges::any_of(name, absl::ascii_iscntrl) || name.empty()) {
+      section.fail("name", fmt::format("must be a text of 1 to {} bytes", kLongestResponseName));
     }
-    if (name == act::kFlowspec || exabgp.response(name) != nullptr) {
+    if (name == kFlowspec || exabgp.response(name) != nullptr) {
       section.fail("name", fmt::format("'{}' is taken: give the response another", name));
     }
-    const act::Response& response = exabgp.responses[name] = read_response(section, exabgp.blackhole);
+    const Response& response = exabgp.responses[name] = read_response(section, exabgp.blackhole);
     section.finish();
     try {
       response.validate();
@@ -142,7 +140,7 @@ void read_responses(Section& top, act::ExabgpConfig& exabgp) {
   }
 }
 
-void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp, act::Group& group) {
+void read_choice_of_responses(Section& section, const ExabgpConfig& exabgp, Group& group) {
   const std::string_view key = read_choice(section, exabgp, "response", "then", group.polices, group.response);
   if (section.has("response") && section.has("flowspec")) {
     section.fail("response", "takes the place of flowspec, so give only one of them");
@@ -150,11 +148,11 @@ void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp,
   if (group.response) {
     chosen(section, key, *group.response, exabgp, group);
   } else if (group.polices) {
-    group.response = act::Group::kNoBan;
+    group.response = Group::kNoBan;
   } else if (section.has("flowspec")) {
     bool filters = false;
     section.read("flowspec", filters);
-    group.response = filters ? act::kFlowspec : act::kBlackhole;
+    group.response = filters ? kFlowspec : kBlackhole;
   }
   std::optional<std::string> on_sum;
   const std::string_view of_sum = read_choice(section, exabgp, "on_sum", "then_on_sum", group.polices_sum, on_sum);
@@ -172,4 +170,4 @@ void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp,
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,13 +5,13 @@
 #include "detector/policy/groups.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// The next hops and the communities.
-void read_route(Section& section, act::Response& response);
+void read_route(Section& section, Response& response);
 /// Every [[response]]. The rest of `exabgp` must have been read.
-void read_responses(Section& top, act::ExabgpConfig& exabgp);
+void read_responses(Section& top, ExabgpConfig& exabgp);
 /// A group's `response` and `on_sum`. The rest of the group must have been read.
-void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp, act::Group& group);
+void read_choice_of_responses(Section& section, const ExabgpConfig& exabgp, Group& group);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

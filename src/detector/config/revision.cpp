@@ -11,12 +11,12 @@
 
 #include "detector/config/cell_log.hpp"
 #include "detector/config/json.hpp"
-#include "detector/config/migrations/revisions.hpp"
 #include "detector/config/roster.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/prefixes/text.hpp"
+#include "migrations/config/old_revisions.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::uint8_t kRevisionFormat = 3;
@@ -75,7 +75,7 @@ RevisionId RevisionId::parse(std::string_view text) {
 
 std::string digest_of_texts(std::string_view cluster, std::string_view rules) {
   const std::string both = fmt::format("{} {}{}", cluster.size(), cluster, rules);
-  return ingest::sha256_hex({std::as_bytes(std::span(both))});
+  return sha256_hex({std::as_bytes(std::span(both))});
 }
 
 Revision::Revision(Parts parts) : parts_(std::move(parts)), digest_(digest_of_texts(cluster(), rules())) {
@@ -267,4 +267,4 @@ Revision::Parts Revision::moving(NodePlaces places, std::uint64_t unix_s) const 
   return next;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

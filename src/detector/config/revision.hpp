@@ -10,7 +10,7 @@
 #include "detector/config/places.hpp"
 #include "detector/config/tokens.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// A restore can take revisions from the witnesses, whose numbers then recur. So the history comes first.
 struct RevisionId {
@@ -44,8 +44,8 @@ struct ComingPrefixes {
   std::string earlier;
 };
 
-/// Immutable. Copies that are merged in any order end with the same texts and revocations. docs/register.md gives the
-/// format of its bytes.
+/// Immutable. Copies that are merged in any order end with the same texts and revocations. docs/internals/register.md
+/// gives the format of its bytes.
 class Revision {
  public:
   struct Parts {
@@ -120,4 +120,4 @@ class Revision {
 /// As Revision::digest().
 std::string digest_of_texts(std::string_view cluster, std::string_view rules);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

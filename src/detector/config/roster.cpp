@@ -7,11 +7,11 @@
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/cluster_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 std::string short_digest(std::string_view text) {
   constexpr std::size_t kDigits = 12;
-  return ingest::sha256_hex({std::as_bytes(std::span(text))}).substr(0, kDigits);
+  return sha256_hex({std::as_bytes(std::span(text))}).substr(0, kDigits);
 }
 
 ClusterDigests ClusterDigests::of(const Cluster& cluster) {
@@ -52,10 +52,10 @@ std::shared_ptr<const Roster::State> Roster::get() const {
 
 void Roster::set(Cluster cluster) {
   State next{.digests = ClusterDigests::of(cluster)};
-  next.names = detect::Names::of(cluster);
+  next.names = Names::of(cluster);
   next.cluster = std::move(cluster);
   const std::scoped_lock lock(mutex_);
   state_ = std::make_shared<const State>(std::move(next));
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/alerts/region_names.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// What tells whether two nodes' cluster files agree.
 struct ClusterDigests {
@@ -34,7 +34,7 @@ class Roster {
     Cluster cluster;
     ClusterDigests digests;
     /// By replica id. Empty for one with no name.
-    detect::Names names;
+    Names names;
   };
 
   explicit Roster(Cluster cluster) { set(std::move(cluster)); }
@@ -47,4 +47,4 @@ class Roster {
   std::shared_ptr<const State> state_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -15,12 +15,10 @@
 #include "detector/config/node_name.hpp"
 #include "detector/config/roster.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
-using ingest::Address;
-using ingest::Router;
 
 /// The replicas that have a listener, by ExportProtocol.
 using Listeners = std::array<std::set<std::uint16_t>, 2>;
@@ -48,7 +46,7 @@ std::vector<Address> read_addresses(Section& section, const std::string& key) {
   std::vector<Address> in_order;
   for (const std::string& text : texts) {
     std::string cause;
-    const std::optional<ingest::Prefix> prefix = ingest::Prefix::try_parse(text, cause);
+    const std::optional<Prefix> prefix = Prefix::try_parse(text, cause);
     if (!prefix || prefix->length() != prefix->address().width()) {
       section.fail(
           key, fmt::format("has {:?}, which is not one IP address; give each router an [[exporter]] of its own", text));
@@ -60,19 +58,19 @@ std::vector<Address> read_addresses(Section& section, const std::string& key) {
   return in_order;
 }
 
-std::vector<ingest::Sender> read_senders(Section& own, ingest::Sends sends) {
+std::vector<Sender> read_senders(Section& own, Sends sends) {
   const std::vector<Address> sources = read_addresses(own, "from");
   const std::vector<Address> agents = read_addresses(own, "agent");
   if (sources.empty()) {
     own.fail("from", R"(is missing; write the source address of the router's datagrams, such as "192.0.2.1")");
   }
-  if (!agents.empty() && sends != ingest::Sends::kSflow) {
+  if (!agents.empty() && sends != Sends::kSflow) {
     own.fail("agent", "is only for sFlow; IPFIX and NetFlow name none, so each router needs its own source address");
   }
   if (sources.size() * std::max<std::size_t>(agents.size(), 1) > kMostSendersOfRouter) {
     own.fail("from", fmt::format("and agent may give a router at most {} pairs of addresses", kMostSendersOfRouter));
   }
-  std::vector<ingest::Sender> senders;
+  std::vector<Sender> senders;
   for (const Address& from : sources) {
     std::ranges::for_each(agents, [&](const Address& agent) { senders.push_back({from, agent}); });
     if (agents.empty()) {
@@ -83,7 +81,7 @@ std::vector<ingest::Sender> read_senders(Section& own, ingest::Sends sends) {
 }
 
 std::string_view input_key_of(const Router& router) {
-  return router.protocol() == ingest::ExportProtocol::kSflow ? "sflow" : "ipfix";
+  return router.protocol() == ExportProtocol::kSflow ? "sflow" : "ipfix";
 }
 
 /// A replica that could count the router, if the key is there.
@@ -142,8 +140,8 @@ Router read_router(std::span<Section> tables, const Cluster& cluster, const List
   table_with(tables, "same_datagrams").read("same_datagrams", router.same_datagrams);
 
   const Duration timeout = std::max<Duration>(router.measuring.timeout.value_or(1s), 1s);
-  const bool has_flows = router.measuring.sends == ingest::Sends::kFlows;
-  router.silent_after = has_flows ? ingest::with_slack(timeout) : timeout + kSilenceSlack;
+  const bool has_flows = router.measuring.sends == Sends::kFlows;
+  router.silent_after = has_flows ? with_slack(timeout) : timeout + kSilenceSlack;
   Section& silence = table_with(tables, "silent_after_ms");
   if (silence.read("silent_after_ms", router.silent_after); router.silent_after < 1s || router.silent_after > 1h) {
     silence.fail("silent_after_ms", "must be from 1000 to 3600000");
@@ -162,8 +160,7 @@ std::string text_of(const Section& section) {
 
 }  // namespace
 
-std::shared_ptr<const ingest::Routers> declare_routers(Section& top, const Cluster& cluster,
-                                                       std::span<InputSpec> inputs) {
+std::shared_ptr<const Routers> declare_routers(Section& top, const Cluster& cluster, std::span<InputSpec> inputs) {
   Listeners listeners;
   for (const InputSpec& input : inputs) {
     for (const std::uint32_t id : input.replicas) {
@@ -177,7 +174,7 @@ std::shared_ptr<const ingest::Routers> declare_routers(Section& top, const Clust
   if (sections.size() > kMostRouters) {
     top.fail("exporter", fmt::format("may be given at most {} times", kMostRouters));
   }
-  auto routers = std::make_shared<ingest::Routers>();
+  auto routers = std::make_shared<Routers>();
   std::string text;
   std::map<std::string, std::vector<Section>> tables_by_name;
   for (Section own : sections) {
@@ -238,4 +235,4 @@ std::string outdated_keys_in(Section& input) {
   return refusal;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -15,7 +15,7 @@
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr unsigned kVersion = 1;
@@ -41,7 +41,7 @@ std::optional<Duration> read_window(Section& section, RulesFile::Origin origin, 
   return window;
 }
 
-std::optional<act::BanUnit> read_unit(Section& section, RulesFile::Origin origin, RulesFile& rules) {
+std::optional<BanUnit> read_unit(Section& section, RulesFile::Origin origin, RulesFile& rules) {
   bool bans_prefixes = false;
   section.read("ban_prefixes", bans_prefixes);
   if (bans_prefixes && origin == RulesFile::Origin::kApplied) {
@@ -56,28 +56,28 @@ std::optional<act::BanUnit> read_unit(Section& section, RulesFile::Origin origin
   if (unit && unit != "host" && unit != "prefix") {
     section.fail("ban_unit", R"(must be "host" or "prefix")");
   }
-  return unit ? std::optional(unit == "host" ? act::BanUnit::kHost : act::BanUnit::kPrefix) : std::nullopt;
+  return unit ? std::optional(unit == "host" ? BanUnit::kHost : BanUnit::kPrefix) : std::nullopt;
 }
 
 void read_detect(Section section, RulesFile::Origin origin, RulesFile& rules) {
   rules.window = read_window(section, origin, rules).value_or(rules.window);
-  act::Policy& policy = rules.policy;
+  Policy& policy = rules.policy;
   section.read("pps", policy.limit.packets_per_s);
   policy.limit.bits_per_s = read_bits(section, "mbps").value_or(0);
   section.read("hold_ms", policy.hold);
   section.read("min_samples", policy.min_samples);
   section.read("detect_within_ms", policy.detect_within);
   policy.ban_unit = read_unit(section, origin, rules).value_or(policy.ban_unit);
-  policy.allow = act::with_wholes(read_prefixes(section, "allow"));
-  if (const std::vector<ingest::Prefix> own = read_prefixes(section, "bannable"); section.has("bannable")) {
-    policy.bannable = act::with_wholes(own);
+  policy.allow = with_wholes(read_prefixes(section, "allow"));
+  if (const std::vector<Prefix> own = read_prefixes(section, "bannable"); section.has("bannable")) {
+    policy.bannable = with_wholes(own);
   }
   read_target_limits(section, policy);
   section.finish();
 }
 
-act::Group read_group(Section& section, RulesFile::Origin origin, RulesFile& rules) {
-  act::Group group;
+Group read_group(Section& section, RulesFile::Origin origin, RulesFile& rules) {
+  Group group;
   section.require("name", group.name);
   group.prefixes = read_prefixes(section, "prefixes");
   section.read("pps", group.packets_per_s);
@@ -94,7 +94,7 @@ act::Group read_group(Section& section, RulesFile::Origin origin, RulesFile& rul
   return group;
 }
 
-void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
+void read_exabgp(Section section, ExabgpConfig& exabgp) {
   section.read("pipe", exabgp.pipe);
   read_route(section, exabgp.blackhole);
   section.read("shortest_v4", exabgp.shortest_v4);
@@ -106,7 +106,7 @@ void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
 
 /// A linger that is stated holds exactly, or is refused.
 void fit_linger(const Section& section, const Settings& settings, RulesFile::Origin origin, RulesFile& rules) {
-  act::ActionConfig& actions = rules.actions;
+  ActionConfig& actions = rules.actions;
   LeastLinger longest;
   for (const auto& [ingress, least] : least_lingers(settings)) {
     if (least.span > actions.linger) {
@@ -127,7 +127,7 @@ void fit_linger(const Section& section, const Settings& settings, RulesFile::Ori
       fmt::format("a linger_ms that is too short for {}, and run with {} for its floods", longest.input, ms));
 }
 
-void read_actions(Section section, const Cluster& cluster, act::ActionConfig& actions) {
+void read_actions(Section section, const Cluster& cluster, ActionConfig& actions) {
   section.read("json_lines", actions.json_lines);
   section.read("json_lines", actions.json_lines_text);
   section.read("takeover_ms", actions.takeover);
@@ -157,18 +157,18 @@ RulesFile RulesFile::load(const Settings& settings) { return parse(settings, rea
 
 RulesFile RulesFile::parse(const Settings& settings, std::string_view text, Origin origin) {
   RulesFile rules{.file = settings.rules_file, .text = std::make_shared<const std::string>(text)};
-  rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
+  rules.digest = sha256_hex({std::as_bytes(std::span(text))});
   Section top = Section::parse(rules.file, text);
   top.require_version(kVersion);
   read_detect(top.table("detect"), origin, rules);
   read_actions(top.table("actions"), settings.cluster, rules.actions);
   fit_linger(top.table("actions"), settings, origin, rules);
   read_responses(top, rules.actions.exabgp);
-  std::vector<act::Group> groups;
+  std::vector<Group> groups;
   for (Section& group : top.tables("group")) {
     groups.push_back(read_group(group, origin, rules));
   }
-  rules.policy.groups = act::Groups(std::move(groups));
+  rules.policy.groups = Groups(std::move(groups));
   rules.policy.targets.resolve(rules.policy.groups, rules.policy.allow);
   top.finish();
   naming_file(rules.file, [&] {
@@ -176,7 +176,7 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text, Orig
     rules.actions.validate(settings.cluster);
     require_provable(rules.policy.targets, *settings.routers);
     // It must not pass for a dry run of bans.
-    if (!rules.policy.polices() && std::ranges::any_of(rules.policy.groups, &act::Group::is_dry_run)) {
+    if (!rules.policy.polices() && std::ranges::any_of(rules.policy.groups, &Group::is_dry_run)) {
       throw Error("dry_run applies only to policing, and no limit is policed");
     }
     // Applied rules must open, and each input then says for itself that it cannot drop.
@@ -199,14 +199,14 @@ std::string RulesFile::text_for(double pps, double mbps, double window_ms) {
       kVersion, window_ms, pps, mbps);
 }
 
-detect::Rules RulesFile::compile(const ingest::PrefixTable& table, act::Misfits* misfits) const {
+Rules RulesFile::compile(const PrefixTable& table, Misfits* misfits) const {
   return naming_file(file, [&] {
-    detect::Rules compiled = act::compile(policy, table, misfits);
+    Rules compiled = detector::compile(policy, table, misfits);
     compiled.confirm = actions.confirm;
     // Some limits are on the file as a whole, and only the detector's table knows them.
-    std::ignore = detect::RuleTable(compiled, window);
+    std::ignore = RuleTable(compiled, window);
     return compiled;
   });
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

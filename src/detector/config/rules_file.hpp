@@ -10,7 +10,7 @@
 #include "detector/policy/config.hpp"
 #include "detector/policy/policy.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline constexpr Duration kDefaultWindow = std::chrono::milliseconds(20);
 /// An `apply` that has failed half way leaves its rules in force after this.
@@ -21,8 +21,8 @@ struct RulesFile {
   /// Of the file's text, to tell whether two hosts have the same one.
   std::string digest;
   Duration window = kDefaultWindow;
-  act::Policy policy;
-  act::ActionConfig actions;
+  Policy policy;
+  ActionConfig actions;
   std::shared_ptr<const std::string> text;
   /// They were applied with prefixes, and are meant for a table that has had so many changes. Otherwise zero.
   std::uint64_t prefix_changes = 0;
@@ -44,8 +44,8 @@ struct RulesFile {
   /// A file with default limits and nothing else. Zero means no limit.
   static std::string text_for(double pps, double mbps, double window_ms);
 
-  /// As act::compile, with the file's name in an Error. No node can refuse what it returns.
-  [[nodiscard]] detect::Rules compile(const ingest::PrefixTable& table, act::Misfits* misfits = nullptr) const;
+  /// As detector::compile, with the file's name in an Error. No node can refuse what it returns.
+  [[nodiscard]] Rules compile(const PrefixTable& table, Misfits* misfits = nullptr) const;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -19,7 +19,7 @@
 #include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMinTokenLength = 16;
@@ -56,33 +56,33 @@ std::vector<std::uint32_t> read_readers(Section& section, const Cluster& cluster
   return ids;
 }
 
-ingest::Mirror read_mirror(Section& section) {
+Mirror read_mirror(Section& section) {
   std::string name;
   section.read("inside", name);
-  const auto* found = std::ranges::find(ingest::kTunnelNames, name);
-  if (found == ingest::kTunnelNames.end()) {
+  const auto* found = std::ranges::find(kTunnelNames, name);
+  if (found == kTunnelNames.end()) {
     section.fail("inside", R"(must be "erspan", "gre" or "vxlan")");
   }
-  ingest::Mirror mirror{static_cast<ingest::Tunnel>(found - ingest::kTunnelNames.begin()),
-                        read_prefixes(section, "mirror_from"), read_prefixes(section, "mirror_to")};
+  Mirror mirror{static_cast<Tunnel>(found - kTunnelNames.begin()), read_prefixes(section, "mirror_from"),
+                read_prefixes(section, "mirror_to")};
   if (mirror.from.empty() != mirror.to.empty() || (name.empty() && !mirror.to.empty())) {
     section.fail("mirror_from", "and mirror_to must be given together, and with inside");
   }
   return mirror;
 }
 
-ingest::CaptureWay read_capture_way(Section& section) {
-  std::string name(ingest::kCaptureWayNames.front());
+CaptureWay read_capture_way(Section& section) {
+  std::string name(kCaptureWayNames.front());
   section.read("capture", name);
-  const auto* found = std::ranges::find(ingest::kCaptureWayNames, name);
-  if (found == ingest::kCaptureWayNames.end()) {
+  const auto* found = std::ranges::find(kCaptureWayNames, name);
+  if (found == kCaptureWayNames.end()) {
     section.fail("capture", R"(must be "auto", "xdp" or "ring")");
   }
-  return static_cast<ingest::CaptureWay>(found - ingest::kCaptureWayNames.begin());
+  return static_cast<CaptureWay>(found - kCaptureWayNames.begin());
 }
 
-ingest::ExporterOptions read_listener(Section& section, const ingest::Mirror& inside) {
-  using enum ingest::ExportProtocol;
+ExporterOptions read_listener(Section& section, const Mirror& inside) {
+  using enum ExportProtocol;
   const bool is_sflow = section.has("sflow");
   return {.protocol = is_sflow ? kSflow : kIpfixOrNetflow,
           .listen = read_address(section, is_sflow ? "sflow" : "ipfix", true),
@@ -206,7 +206,7 @@ Settings Settings::load(const std::filesystem::path& file) {
     service.require("rules_file", settings.rules_file);
   }
   service.finish();
-  if (top.has("limit") && !detect::load_file_rules(file, settings.cluster).empty() && detects) {
+  if (top.has("limit") && !load_file_rules(file, settings.cluster).empty() && detects) {
     top.fail("limit", "is for a cluster whose replicas embed the library; this one's limits go in its rules file");
   }
   settings.inputs = read_inputs(top, settings.cluster);
@@ -330,15 +330,15 @@ const VariableSpec& Settings::traffic() const {
   return *found;
 }
 
-ingest::PrefixTable Settings::load_base_prefixes() const {
+PrefixTable Settings::load_base_prefixes() const {
   require_detector();
-  return table_of(ingest::read_prefix_file(prefix_file), prefix_file);
+  return table_of(read_prefix_file(prefix_file), prefix_file);
 }
 
-ingest::PrefixTable Settings::table_of(ingest::PrefixList list, const std::filesystem::path& source) const {
+PrefixTable Settings::table_of(PrefixList list, const std::filesystem::path& source) const {
   const std::uint32_t keys = traffic().keys;
   const auto spare = static_cast<std::uint32_t>(keys - std::min<std::size_t>(keys, list.size()));
-  ingest::PrefixTable table(std::move(list), spare, ingest::numbering_of(traffic().schema));
+  PrefixTable table(std::move(list), spare, numbering_of(traffic().schema));
   if (table.keys() != keys || table.schema() != traffic().schema) {
     throw Error(
         fmt::format("{} is not the prefix list that {} was made with, so totals would go to the wrong prefixes. "
@@ -348,4 +348,4 @@ ingest::PrefixTable Settings::table_of(ingest::PrefixList list, const std::files
   return table;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -16,9 +16,7 @@
 #include "runtime/config/cluster_file_section.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::service {
-
-using ingest::kTrafficVariable;
+namespace tallycast::detector {
 
 inline constexpr std::string_view kTokenFileName = "api-token";
 
@@ -33,12 +31,12 @@ struct InputSpec {
   /// The replicas that read it. They split a capture file between them.
   std::vector<std::uint32_t> replicas;
   std::string interface;
-  ingest::CaptureWay capture = ingest::CaptureWay::kAuto;
-  std::optional<ingest::ExporterOptions> listener;
+  CaptureWay capture = CaptureWay::kAuto;
+  std::optional<ExporterOptions> listener;
   std::filesystem::path pcap;
   /// The capture plays from the time in this file, once that appears. See write_start_file().
   std::filesystem::path start_file;
-  ingest::Mirror inside;
+  Mirror inside;
   /// All its keys but `replicas`, in a form that does not depend on layout or comments.
   std::string text;
   /// Why `check` and `apply` refuse it, if it has keys of release 0.9.2.
@@ -63,7 +61,7 @@ struct Settings {
   std::filesystem::path changes_file;
   std::filesystem::path rules_file;
   std::vector<InputSpec> inputs;
-  std::shared_ptr<const ingest::Routers> routers = std::make_shared<const ingest::Routers>();
+  std::shared_ptr<const Routers> routers = std::make_shared<const Routers>();
   HostTexts host;
   /// The revision whose texts are in force. Null until something has been applied, and then the host's files are.
   std::shared_ptr<const Revision> applied;
@@ -104,9 +102,9 @@ struct Settings {
   void require_detector() const;
   [[nodiscard]] const VariableSpec& traffic() const;
   /// Reads the prefix file, without later changes. Throws Error if it is not the list that the cluster was made with.
-  [[nodiscard]] ingest::PrefixTable load_base_prefixes() const;
+  [[nodiscard]] PrefixTable load_base_prefixes() const;
   /// As above, for a list that was read from `source`.
-  [[nodiscard]] ingest::PrefixTable table_of(ingest::PrefixList list, const std::filesystem::path& source) const;
+  [[nodiscard]] PrefixTable table_of(PrefixList list, const std::filesystem::path& source) const;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

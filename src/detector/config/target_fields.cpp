@@ -7,7 +7,7 @@
 
 #include "detector/policy/traffic_kind.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr double kTargetBitsInMegabit = 1e6;
@@ -25,8 +25,8 @@ bool read_rate(Section& section, const std::string& lead, Rate& rate) {
 std::optional<std::uint8_t> read_protocol(Section& match) {
   std::optional<std::string> name;
   match.read("protocol", name);
-  for (std::uint8_t number = 0; name && number < ingest::kUnknownProtocol; ++number) {
-    if (absl::AsciiStrToLower(*name) == act::protocol_name(number) || *name == std::to_string(number)) {
+  for (std::uint8_t number = 0; name && number < kUnknownProtocol; ++number) {
+    if (absl::AsciiStrToLower(*name) == protocol_name(number) || *name == std::to_string(number)) {
       return number;
     }
   }
@@ -57,8 +57,8 @@ std::optional<std::uint8_t> read_flags(Section& match) {
     return std::nullopt;
   }
   // As alerts show them.
-  for (std::uint8_t flags = 0; flags <= ingest::TrafficMatch::kFlagsCompared; ++flags) {
-    if (*text == act::flag_letters(flags)) {
+  for (std::uint8_t flags = 0; flags <= TrafficMatch::kFlagsCompared; ++flags) {
+    if (*text == flag_letters(flags)) {
       return flags;
     }
   }
@@ -74,8 +74,8 @@ std::optional<std::uint8_t> read_flags(Section& match) {
   return static_cast<std::uint8_t>(flags);
 }
 
-ingest::TrafficMatch read_match(Section section) {
-  ingest::TrafficMatch match{.protocol = read_protocol(section), .tcp_flags = read_flags(section)};
+TrafficMatch read_match(Section section) {
+  TrafficMatch match{.protocol = read_protocol(section), .tcp_flags = read_flags(section)};
   if (match.tcp_flags && std::exchange(match.protocol, IPPROTO_TCP).value_or(IPPROTO_TCP) != IPPROTO_TCP) {
     section.fail("tcp_flags", "applies only to TCP");
   }
@@ -87,9 +87,8 @@ ingest::TrafficMatch read_match(Section section) {
 }
 
 /// `hosts` has the section's name, hold and window, and the figures for hosts that it inherits.
-void read_limits(Section& section, act::TargetRule hosts, const std::vector<ingest::Prefix>& prefixes,
-                 act::TargetRules& rules) {
-  const auto add = [&](const act::TargetRule& rule, std::string_view key) {
+void read_limits(Section& section, TargetPolicy hosts, const std::vector<Prefix>& prefixes, TargetRules& rules) {
+  const auto add = [&](const TargetPolicy& rule, std::string_view key) {
     try {
       rules.add(rule, prefixes);
     } catch (const Error& error) {
@@ -97,15 +96,15 @@ void read_limits(Section& section, act::TargetRule hosts, const std::vector<inge
     }
   };
   section.read("host_v6_length", hosts.host_v6_length);
-  if (hosts.host_v6_length < kWidestHost || hosts.host_v6_length > act::TargetRule::kOneAddress) {
-    section.fail("host_v6_length", fmt::format("must be from {} to {}", kWidestHost, act::TargetRule::kOneAddress));
+  if (hosts.host_v6_length < kWidestHost || hosts.host_v6_length > TargetPolicy::kOneAddress) {
+    section.fail("host_v6_length", fmt::format("must be from {} to {}", kWidestHost, TargetPolicy::kOneAddress));
   }
   hosts.names_length = section.has("host_v6_length");
   if (read_rate(section, "host_", hosts.rule.limit) || hosts.names_length) {
     add(hosts, section.has("host_mbps") ? "host_mbps" : "host_pps");
   }
   for (Section& limit : section.tables("limit")) {
-    act::TargetRule kind = hosts;
+    TargetPolicy kind = hosts;
     kind.names_length = false;
     kind.match = read_match(limit.table("match"));
     Rate of_prefix;
@@ -113,7 +112,7 @@ void read_limits(Section& section, act::TargetRule hosts, const std::vector<inge
     const bool limits_prefixes = read_rate(limit, "", of_prefix);
     std::optional<std::string> response;
     limit.read("response", response);
-    if (response && response != detect::kPolice) {
+    if (response && response != kPolice) {
       limit.fail("response", R"(can only be "police" here. Give any other to the group)");
     }
     kind.names_police = response.has_value();
@@ -137,14 +136,14 @@ void read_limits(Section& section, act::TargetRule hosts, const std::vector<inge
 
 }  // namespace
 
-void read_target_limits(Section& detect, act::Policy& policy) {
-  read_limits(detect, {.rule = {.hold = policy.hold}}, {{}, {ingest::Address::ipv6(0, 0), 0}}, policy.targets);
+void read_target_limits(Section& detect, Policy& policy) {
+  read_limits(detect, {.rule = {.hold = policy.hold}}, {{}, {Address::ipv6(0, 0), 0}}, policy.targets);
 }
 
-void read_target_limits(Section& section, act::Group& group, act::Policy& policy) {
-  const std::vector<act::TargetRule>& earlier = policy.targets.all();
+void read_target_limits(Section& section, Group& group, Policy& policy) {
+  const std::vector<TargetPolicy>& earlier = policy.targets.all();
   const std::size_t before = earlier.size();
-  act::TargetRule hosts;
+  TargetPolicy hosts;
   if (before > 0 && earlier.front().rule.name == hosts.rule.name && earlier.front().match.is_all()) {
     hosts = earlier.front();
   }
@@ -153,4 +152,4 @@ void read_target_limits(Section& section, act::Group& group, act::Policy& policy
   group.limits_targets = earlier.size() > before;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -4,11 +4,11 @@
 #include "detector/policy/policy.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Reads `host_pps`, `host_mbps`, `host_v6_length` and each `limit` of [detect] into the policy, whose hold is known.
-void read_target_limits(Section& detect, act::Policy& policy);
+void read_target_limits(Section& detect, Policy& policy);
 /// The same for a group whose other keys have been read, after [detect].
-void read_target_limits(Section& section, act::Group& group, act::Policy& policy);
+void read_target_limits(Section& section, Group& group, Policy& policy);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -14,7 +14,7 @@
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kDigestDigits = 64;
@@ -55,7 +55,7 @@ std::vector<std::string> grants_by_role(const TokenSpec& spec) {
 }  // namespace
 
 TokenSpec TokenSpec::of(Caller caller, std::string_view token) {
-  return {std::move(caller), ingest::sha256_hex({std::as_bytes(std::span(token))})};
+  return {std::move(caller), sha256_hex({std::as_bytes(std::span(token))})};
 }
 
 std::string TokenSpec::text() const {
@@ -176,4 +176,4 @@ std::vector<std::string> Tokens::refused() const {
   return names;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

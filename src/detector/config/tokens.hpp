@@ -16,7 +16,7 @@ namespace tallycast {
 class Section;
 }
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Each may do all that those before it may.
 enum class TokenRole : std::uint8_t { kRead, kPublish, kOperate };
@@ -90,4 +90,4 @@ class Tokens {
   bool is_open_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -12,10 +12,10 @@
 
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-std::string digest_of(std::string_view body) { return ingest::sha256_hex({std::as_bytes(std::span(body))}); }
+std::string digest_of(std::string_view body) { return sha256_hex({std::as_bytes(std::span(body))}); }
 
 std::string mac_of(const ClusterKey& key, std::string_view text) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> mac{};
@@ -42,8 +42,8 @@ CallSignature::CallSignature(const ClusterKey& key, const CallHead& head, const 
   const std::string numbers = fmt::format("{}.{}.{}", nonce.receiver_run, nonce.caller_run, nonce.number);
   std::string signed_text = fmt::format("call {} {} {} {} {}:{}", numbers, digest, head.to.to_string(), head.method,
                                         head.path.size(), head.path);
-  Query query = head.query;
-  std::ranges::stable_sort(query, {}, &Query::value_type::first);
+  HttpQuery query = head.query;
+  std::ranges::stable_sort(query, {}, &HttpQuery::value_type::first);
   for (const auto& [name, value] : query) {
     signed_text += fmt::format(" {}:{} {}:{}", name.size(), name, value.size(), value);
   }
@@ -79,4 +79,4 @@ bool same_secret(std::string_view one, std::string_view other) {
   return one.size() == other.size() && CRYPTO_memcmp(one.data(), other.data(), one.size()) == 0;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 #include "detector/http/http.hpp"
 #include "detector/http/replay_guard.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Carries an answer's signature. A call's is in Authorization.
 inline constexpr const char* kAnswerSignatureHeader = "Tallycast-Signature";
@@ -21,7 +21,7 @@ struct CallHead {
   NodeName to;
   std::string_view method;
   std::string_view path;
-  Query query;
+  HttpQuery query;
 };
 
 /// Its text is "Tallycast NONCE DIGEST MAC". The digest stands for the body, so that a stranger is known before its
@@ -49,4 +49,4 @@ class CallSignature {
 /// Takes as long wherever they differ.
 bool same_secret(std::string_view one, std::string_view other);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include "detector/http/certificates.hpp"
 #include "runtime/config/host_port.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// INADDR_ANY in a command, and in a node that does not serve yet.
@@ -48,4 +48,4 @@ in_addr source_of_call(const Cluster& cluster, std::string_view server) {
   return is_loopback(node) == stays_here ? node : in_addr{};
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

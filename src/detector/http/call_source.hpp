@@ -8,7 +8,7 @@
 
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// From now on this process calls as that node.
 void call_as(const NodeSpec& node);
@@ -16,4 +16,4 @@ void call_as(const NodeSpec& node);
 /// For a call to that HTTP address. A command takes the address of any node on its host. INADDR_ANY if none fits.
 in_addr source_of_call(const Cluster& cluster, std::string_view server);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -13,7 +13,7 @@
 
 #include "detector/http/openssl.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using Extensions = std::vector<std::pair<int, std::string>>;
@@ -112,4 +112,4 @@ Certificate Certificate::issue(const ClusterKey& key, const std::vector<std::str
           })};
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Whether a node serves TLS at this `http` address.
 inline bool uses_tls(std::string_view address) { return !address.starts_with("127."); }
@@ -26,4 +26,4 @@ struct Certificate {
   static Certificate issue(const ClusterKey& key, const std::vector<std::string>& hosts);
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -18,7 +18,7 @@
 #include "detector/http/certificates.hpp"
 #include "detector/http/openssl.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// As on a link of 128 kbit/s.
@@ -225,4 +225,4 @@ std::unique_ptr<Channel> Channel::rested(const HostPort& server, const SSL_CTX* 
   return taken.until > Clock::now() && ::poll(&file, 1, 0) == 0 ? std::move(taken.channel) : nullptr;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

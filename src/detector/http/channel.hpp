@@ -15,7 +15,7 @@
 #include "runtime/os/descriptor.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// A connection is used again only for this long after a call.
 inline constexpr std::chrono::seconds kLongestRest{3};
@@ -63,4 +63,4 @@ class Channel {
   Time deadline_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include <fstream>
 #include <unordered_map>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// This part of the limit is kept for probes, scrapes and first calls, however many connections have the token.
@@ -113,4 +113,4 @@ void Connections::distrust(int socket) {
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 #include <list>
 #include <mutex>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline constexpr unsigned kMaxConnections = 1024;
 /// Sockets for each connection that is allowed, because those that are ended take a moment to close.
@@ -51,4 +51,4 @@ class Connections {
   List nodes_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

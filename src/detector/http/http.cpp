@@ -7,7 +7,7 @@
 #include "detector/config/json.hpp"
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 std::vector<std::string_view> Request::values(std::string_view name) const {
   std::vector<std::string_view> found;
@@ -22,7 +22,7 @@ std::vector<std::string_view> Request::values(std::string_view name) const {
 void Request::allow_only(std::initializer_list<std::string_view> names) const {
   for (const auto& [key, value] : query) {
     if (std::ranges::find(names, key) == names.end()) {
-      throw HttpError(http_status::kMalformed, fmt::format("unknown parameter {}", ingest::quote(key)));
+      throw HttpError(http_status::kMalformed, fmt::format("unknown parameter {}", quote(key)));
     }
   }
 }
@@ -31,7 +31,7 @@ unsigned Request::count(unsigned usual, unsigned most) const {
   allow_only({"count"});
   unsigned count = usual;
   for (const std::string_view text : values("count")) {
-    count = ingest::parse_number(text).value_or(0);
+    count = parse_number(text).value_or(0);
   }
   if (count == 0 || count > most) {
     throw HttpError(http_status::kMalformed, fmt::format("count must be from 1 to {}", most));
@@ -39,8 +39,8 @@ unsigned Request::count(unsigned usual, unsigned most) const {
   return count;
 }
 
-Response Response::json(const Json& value, unsigned status) { return {status, to_text(value) + "\n"}; }
+HttpResponse HttpResponse::json(const Json& value, unsigned status) { return {status, to_text(value) + "\n"}; }
 
-Response Response::error(unsigned status, std::string_view cause) { return json({{"error", cause}}, status); }
+HttpResponse HttpResponse::error(unsigned status, std::string_view cause) { return json({{"error", cause}}, status); }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -16,7 +16,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 namespace http_status {
 inline constexpr unsigned kOk = 200;
@@ -35,10 +35,10 @@ inline constexpr unsigned kTimedOut = 504;
 /// A field of the 503 with which a starting node answers every token. A signed call would work.
 inline constexpr const char* kTokensClosed = "tokens_closed";
 
-using Query = std::vector<std::pair<std::string, std::string>>;
+using HttpQuery = std::vector<std::pair<std::string, std::string>>;
 
 struct Request {
-  Query query;
+  HttpQuery query;
   std::string body;
   /// The name of its token, or kKeyHolder. Empty for a call that needs neither, and has neither.
   std::string caller;
@@ -53,13 +53,13 @@ struct Request {
   [[nodiscard]] unsigned count(unsigned usual, unsigned most) const;
 };
 
-struct Response {
+struct HttpResponse {
   unsigned status = http_status::kOk;
   std::string body;
   std::string content_type = "application/json";
 
-  static Response json(const nlohmann::ordered_json& value, unsigned status = http_status::kOk);
-  static Response error(unsigned status, std::string_view cause);
+  static HttpResponse json(const nlohmann::ordered_json& value, unsigned status = http_status::kOk);
+  static HttpResponse error(unsigned status, std::string_view cause);
 };
 
 /// Thrown by a handler to answer with {"error": cause}.
@@ -78,7 +78,7 @@ constexpr std::string_view verb_of(Method method) { return method == Method::kPo
 /// A request, as a client makes it.
 struct Call {
   std::string path;
-  Query query;
+  HttpQuery query;
   Method method = Method::kGet;
   std::string body;
   /// The longest silence. The whole call may take twice as long, and more only while its bytes keep coming.
@@ -88,15 +88,15 @@ struct Call {
   int trips = 0;
 };
 
-struct Route {
+struct HttpRoute {
   Method method = Method::kGet;
   /// Called from many threads at once. It may block, which delays only its own connection.
-  std::function<Response(const Request&)> handle;
+  std::function<HttpResponse(const Request&)> handle;
   /// If set, it is called instead when there is no room for the caller's connection.
   std::function<void()> on_turned_away{};
 };
 
 /// By path.
-using Routes = std::map<std::string, Route, std::less<>>;
+using HttpRoutes = std::map<std::string, HttpRoute, std::less<>>;
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

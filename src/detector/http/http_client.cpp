@@ -17,7 +17,7 @@
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kCallsAtOnce = 64;
@@ -26,21 +26,21 @@ constexpr std::size_t kLongBody = std::size_t{1} << 20U;
 constexpr std::size_t kLongestForNode = std::size_t{128} << 20U;
 constexpr std::size_t kLongestForOperator = std::size_t{1} << 30U;
 
-Answer failure(std::string_view cause) { return {0, {{"error", cause}}}; }
+HttpAnswer failure(std::string_view cause) { return {0, {{"error", cause}}}; }
 
 /// Whatever answers in the node's place, such as a proxy, may have passed the call on.
-Answer lost(std::string_view cause, unsigned status = 0) {
+HttpAnswer lost(std::string_view cause, unsigned status = 0) {
   return {.status = status, .body = {{"error", cause}}, .is_lost = true};
 }
 
-Answer answered_for(const Reply& reply, const std::string& address) {
+HttpAnswer answered_for(const HttpReply& reply, const std::string& address) {
   return lost(fmt::format("a gateway at {} answered {} in the node's place, or left out its header {}", address,
                           reply.status, kOwnAnswerHeader));
 }
 
-Answer failure(Reply::Outcome outcome, const std::string& address) {
+HttpAnswer failure(HttpReply::Outcome outcome, const std::string& address) {
   switch (outcome) {
-    using enum Reply::Outcome;
+    using enum HttpReply::Outcome;
     case kUnreachable:
       return failure("cannot connect to " + address);
     case kNoTls:
@@ -57,8 +57,8 @@ Answer failure(Reply::Outcome outcome, const std::string& address) {
   }
 }
 
-Answer answer_of(const Reply& reply, const std::string& address, Time midway) {
-  Json body = act::parse_json_or_null<Json>(reply.body);
+HttpAnswer answer_of(const HttpReply& reply, const std::string& address, Time midway) {
+  Json body = parse_json_or_null<Json>(reply.body);
   if (!body.is_object()) {
     return lost(fmt::format("{} answered {} without JSON", address, reply.status), http_status::kInternal);
   }
@@ -71,7 +71,8 @@ Answer answer_of(const Reply& reply, const std::string& address, Time midway) {
 
 }  // namespace
 
-Answer ask_url(std::string_view url, const std::filesystem::path& ca_file, const std::string& token, const Call& call) {
+HttpAnswer ask_url(std::string_view url, const std::filesystem::path& ca_file, const std::string& token,
+                   const Call& call) {
   const bool has_tls = url.starts_with("https://");
   const std::string_view rest = has_tls || url.starts_with("http://") ? url.substr(url.find("//") + 2) : "";
   const std::string address(rest.substr(0, rest.find_last_not_of('/') + 1));
@@ -82,18 +83,18 @@ Answer ask_url(std::string_view url, const std::filesystem::path& ca_file, const
     throw Error("an https URL needs the cluster's ca.pem");
   }
   SSL_CTX* const trust = has_tls ? trust_in_authorities(read_text_file(ca_file)) : nullptr;
-  const Reply reply = make_call({address, trust, "Bearer " + token, kLongestForNode}, call);
-  if (reply.outcome != Reply::Outcome::kAnswered) {
+  const HttpReply reply = make_call({address, trust, "Bearer " + token, kLongestForNode}, call);
+  if (reply.outcome != HttpReply::Outcome::kAnswered) {
     return failure(reply.outcome, address);
   }
   return reply.header(kOwnAnswerHeader).empty() ? answered_for(reply, address) : answer_of(reply, address, reply.asked);
 }
 
-Answer Client::ask(NodeName node, const Call& call) const { return ask(node, call, nullptr); }
+HttpAnswer Client::ask(NodeName node, const Call& call) const { return ask(node, call, nullptr); }
 
-Answer Client::ask(NodeName node, const Call& call, std::string* long_body) const {
+HttpAnswer Client::ask(NodeName node, const Call& call, std::string* long_body) const {
   if (!token_.empty()) {
-    if (Answer answer = send(node, call, std::nullopt, long_body); !answer.body.contains(kTokensClosed)) {
+    if (HttpAnswer answer = send(node, call, std::nullopt, long_body); !answer.body.contains(kTokensClosed)) {
       return answer;
     }
   }
@@ -101,7 +102,7 @@ Answer Client::ask(NodeName node, const Call& call, std::string* long_body) cons
   static CallCounter counter;
   const std::string& address = node.in(*cluster_).http;
   const CallNonce nonce = counter.next(address);
-  Answer answer = send(node, call, nonce, long_body);
+  HttpAnswer answer = send(node, call, nonce, long_body);
   if (answer.status != http_status::kUnauthorized || !answer.body.contains("run")) {
     return answer;
   }
@@ -109,8 +110,8 @@ Answer Client::ask(NodeName node, const Call& call, std::string* long_body) cons
   return send(node, call, counter.next(address), long_body);
 }
 
-Answer Client::send(NodeName node, const Call& call, const std::optional<CallNonce>& nonce,
-                    std::string* long_body) const {
+HttpAnswer Client::send(NodeName node, const Call& call, const std::optional<CallNonce>& nonce,
+                        std::string* long_body) const {
   const std::string& address = node.in(*cluster_).http;
   if (address.empty()) {
     return failure("it has no http address in the cluster file");
@@ -126,8 +127,8 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
                       .most_bytes = signature ? kLongestForNode : kLongestForOperator,
                       .source = source_of_call(*cluster_, address),
                       .round_trip = longest_round_trip(*cluster_)};
-  Reply reply = make_call(callee, call);
-  if (reply.outcome != Reply::Outcome::kAnswered) {
+  HttpReply reply = make_call(callee, call);
+  if (reply.outcome != HttpReply::Outcome::kAnswered) {
     return failure(reply.outcome, address);
   }
   const Time midway = reply.asked + (Clock::now() - reply.asked) / 2;
@@ -136,7 +137,7 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
   const std::string answerer = reply.header(kOwnAnswerHeader);
   if (signature ? !same_secret(reply.header(kAnswerSignatureHeader), signature->of_answer(status, reply.body))
                 : !answerer.empty() && answerer != node.to_string()) {
-    Answer answer = failure(Reply::Outcome::kStranger, address);
+    HttpAnswer answer = failure(HttpReply::Outcome::kStranger, address);
     answer.is_lost = true;
     return answer;
   }
@@ -151,15 +152,15 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
     long_body->swap(reply.body);
     return {.status = status, .midway = midway};
   }
-  Answer answer = answer_of(reply, address, midway);
+  HttpAnswer answer = answer_of(reply, address, midway);
   if (nonce && status == http_status::kUnauthorized && answer.body.value("run", Json()) == nonce->receiver_run) {
     return lost(fmt::format("{} has had this call before", address));
   }
   return answer;
 }
 
-std::vector<Answer> Client::ask_all(std::span<const NodeName> nodes, const Call& call) const {
-  std::vector<Answer> answers(nodes.size());
+std::vector<HttpAnswer> Client::ask_all(std::span<const NodeName> nodes, const Call& call) const {
+  std::vector<HttpAnswer> answers(nodes.size());
   std::vector<std::string> long_bodies(nodes.size());
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
@@ -189,4 +190,4 @@ Client operator_client(const Settings& settings) {
   return settings.detects() ? Client(settings.cluster, settings.own_token()) : Client(settings.cluster);
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

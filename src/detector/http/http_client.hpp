@@ -12,12 +12,12 @@
 #include "detector/http/http.hpp"
 #include "detector/http/replay_guard.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// How the error begins when an order was sent to a node that did not answer.
 inline constexpr std::string_view kOutcomeUnknown = "it is not known whether the order takes effect";
 
-struct Answer {
+struct HttpAnswer {
   /// Zero if the node did not answer.
   unsigned status = 0;
   /// An object, which has "error" unless ok().
@@ -34,7 +34,7 @@ struct Answer {
 };
 
 /// Of the history that an answer to /v1/status names, or zero.
-inline std::uint64_t generation_of(const Answer& status) {
+inline std::uint64_t generation_of(const HttpAnswer& status) {
   return status.body.value("history", Json::object()).value("generation", std::uint64_t{0});
 }
 
@@ -47,16 +47,16 @@ class Client {
   Client(const Cluster& cluster, std::string token) : cluster_(&cluster), token_(std::move(token)) {}
 
   [[nodiscard]] const Cluster& cluster() const { return *cluster_; }
-  [[nodiscard]] Answer ask(NodeName node, const Call& call) const;
+  [[nodiscard]] HttpAnswer ask(NodeName node, const Call& call) const;
   /// Asks many at a time, so that dead hosts cost one timeout between them. Answers are in the order of `nodes`.
-  [[nodiscard]] std::vector<Answer> ask_all(std::span<const NodeName> nodes, const Call& call) const;
+  [[nodiscard]] std::vector<HttpAnswer> ask_all(std::span<const NodeName> nodes, const Call& call) const;
 
  private:
   /// If there is a `long_body`, it gets that of a long answer, unparsed.
-  [[nodiscard]] Answer ask(NodeName node, const Call& call, std::string* long_body) const;
+  [[nodiscard]] HttpAnswer ask(NodeName node, const Call& call, std::string* long_body) const;
   /// It is signed if there is a nonce.
-  [[nodiscard]] Answer send(NodeName node, const Call& call, const std::optional<CallNonce>& nonce,
-                            std::string* long_body) const;
+  [[nodiscard]] HttpAnswer send(NodeName node, const Call& call, const std::optional<CallNonce>& nonce,
+                                std::string* long_body) const;
 
   const Cluster* cluster_;
   std::string token_;
@@ -65,4 +65,4 @@ class Client {
 /// A command's client. A cluster of the library alone has no token of its own, so it is called as by a node.
 Client operator_client(const Settings& settings);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

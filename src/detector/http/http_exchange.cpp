@@ -11,10 +11,10 @@
 
 #include "detector/http/channel.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
-using enum Reply::Outcome;
+using enum HttpReply::Outcome;
 
 constexpr std::size_t kLongestHead = std::size_t{64} << 10U;
 /// A new connection sends a lost segment again after three round trips, and then the answer takes one.
@@ -50,7 +50,7 @@ ssize_t read_more(Channel& channel, std::string& text) {
   return size;
 }
 
-bool parse_head(const std::string& head, Reply& reply) {
+bool parse_head(const std::string& head, HttpReply& reply) {
   const std::vector<std::string> lines = absl::StrSplit(head, "\r\n");
   for (const std::string& line : std::span(lines).subspan(1)) {
     const std::pair<std::string, std::string> field = absl::StrSplit(line, absl::MaxSplits(':', 1));
@@ -60,7 +60,7 @@ bool parse_head(const std::string& head, Reply& reply) {
   return words.size() > 1 && words[0].starts_with("HTTP/1.") && absl::SimpleAtoi(words[1], &reply.status);
 }
 
-Reply::Outcome read_reply(Channel& channel, std::size_t most_bytes, Reply& reply) {
+HttpReply::Outcome read_reply(Channel& channel, std::size_t most_bytes, HttpReply& reply) {
   std::string& text = reply.body;
   std::size_t head_size = 0;
   while ((head_size = text.find(kEndOfHead)) == std::string::npos) {
@@ -91,12 +91,12 @@ Reply::Outcome read_reply(Channel& channel, std::size_t most_bytes, Reply& reply
 
 }  // namespace
 
-std::string Reply::header(const char* name) const {
+std::string HttpReply::header(const char* name) const {
   const auto found = headers.find(absl::AsciiStrToLower(name));
   return found == headers.end() ? "" : found->second;
 }
 
-Reply make_call(const Callee& callee, const Call& call) {
+HttpReply make_call(const Callee& callee, const Call& call) {
   const HostPort server = HostPort::parse(callee.address);
   const bool is_secure = callee.trust != nullptr;
   const Duration timeout = call.timeout + (kTripsForLoss * callee.round_trip);
@@ -113,7 +113,7 @@ Reply make_call(const Callee& callee, const Call& call) {
     }
   }
   channel->begin_call(timeout + (call.trips * callee.round_trip));
-  Reply reply{.asked = Clock::now()};
+  HttpReply reply{.asked = Clock::now()};
   if (channel->write(request_text(callee, call))) {
     reply.outcome = read_reply(*channel, callee.most_bytes, reply);
   }
@@ -125,4 +125,4 @@ Reply make_call(const Callee& callee, const Call& call) {
   return reply;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -12,9 +12,9 @@
 
 #include "detector/http/http.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
-struct Reply {
+struct HttpReply {
   /// With the first three, nothing of the request has been sent.
   enum class Outcome : std::uint8_t { kUnreachable, kNoTls, kStranger, kUnanswered, kTooLong, kAnswered };
 
@@ -43,6 +43,6 @@ struct Callee {
   Duration round_trip{};
 };
 
-Reply make_call(const Callee& callee, const Call& call);
+HttpReply make_call(const Callee& callee, const Call& call);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

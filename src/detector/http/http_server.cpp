@@ -23,7 +23,7 @@
 #include "runtime/config/host_port.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// Holds a request line and its headers. A thousand escaped IPv6 prefixes take 70 KiB, and 56 KiB more once parsed.
@@ -39,8 +39,8 @@ constexpr std::size_t kMostReadBodyBytes = std::size_t{10} << 20U;
 /// One request, from its headers to the end of its answer.
 struct Exchange {
   NodeName receiver;
-  const Route* route = nullptr;
-  std::optional<Response> refusal;
+  const HttpRoute* route = nullptr;
+  std::optional<HttpResponse> refusal;
   Request request;
   /// If another node made the call.
   std::optional<CallSignature> signature;
@@ -49,7 +49,7 @@ struct Exchange {
   TokenRole role = TokenRole::kRead;
   std::size_t most_body_bytes = kMaxBodyBytes;
   /// The daemon sends the body from here.
-  Response response;
+  HttpResponse response;
   /// Its part of kMaxUnreadBytes, for a long body and then for its answer.
   std::size_t unread_bytes = 0;
 };
@@ -63,7 +63,7 @@ int listen_on(std::string_view text) {
       ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0 ||
       ::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
       ::listen(socket, kMaxConnections) != 0) {
-    const std::string cause = ingest::last_system_error();
+    const std::string cause = last_system_error();
     ::close(socket);
     throw Error(fmt::format("cannot serve HTTP on {}: {}", text, cause));
   }
@@ -88,13 +88,13 @@ std::uint64_t declared_length(MHD_Connection* connection) {
   return absl::SimpleAtoi(header(connection, "Content-Length"), &length) ? length : 0;
 }
 
-Query query_of(MHD_Connection* connection) {
+HttpQuery query_of(MHD_Connection* connection) {
   const auto collect = [](void* query, MHD_ValueKind /*kind*/, const char* key, std::size_t key_size, const char* value,
                           std::size_t value_size) {
-    static_cast<Query*>(query)->emplace_back(std::string_view(key, key_size), std::string_view(value, value_size));
+    static_cast<HttpQuery*>(query)->emplace_back(std::string_view(key, key_size), std::string_view(value, value_size));
     return MHD_YES;
   };
-  Query query;
+  HttpQuery query;
   MHD_get_connection_values_n(connection, MHD_GET_ARGUMENT_KIND, collect, &query);
   std::erase_if(query, [](const auto& parameter) { return parameter.first.empty(); });
   return query;
@@ -111,25 +111,25 @@ std::string_view path_of(std::string_view target) {
   return target;
 }
 
-Response too_large(const Exchange& call) {
-  return Response::error(http_status::kTooLarge,
-                         fmt::format("the body is over the limit of {} bytes", call.most_body_bytes));
+HttpResponse too_large(const Exchange& call) {
+  return HttpResponse::error(http_status::kTooLarge,
+                             fmt::format("the body is over the limit of {} bytes", call.most_body_bytes));
 }
 
-Response answer(const Exchange& call) {
+HttpResponse answer(const Exchange& call) {
   if (call.refusal) {
     return *call.refusal;
   }
   return response_of([&call] {
     if (call.signature && !call.signature->covers(call.request.body)) {
-      return Response::error(http_status::kUnauthorized, "the body is not the one that was signed");
+      return HttpResponse::error(http_status::kUnauthorized, "the body is not the one that was signed");
     }
     return call.route->handle(call.request);
   });
 }
 
-MHD_Result send(MHD_Connection* connection, Exchange& call, Response answer) {
-  Response& response = call.response = std::move(answer);
+MHD_Result send(MHD_Connection* connection, Exchange& call, HttpResponse answer) {
+  HttpResponse& response = call.response = std::move(answer);
   const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> out(
       MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_PERSISTENT),
       &MHD_destroy_response);
@@ -163,24 +163,24 @@ TokenRole role_for(std::string_view path, Method method) {
 }
 
 /// For a caller that may use this node at all. `route` is null if there is none.
-std::optional<Response> refusal_of(MHD_Connection* connection, const Route* route, std::string_view path,
-                                   std::string_view method, const Caller& caller) {
+std::optional<HttpResponse> refusal_of(MHD_Connection* connection, const HttpRoute* route, std::string_view path,
+                                       std::string_view method, const Caller& caller) {
   if (route == nullptr) {
-    return Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
+    return HttpResponse::error(http_status::kNotFound, fmt::format("no call {} here", quote(path)));
   }
   if (const bool post = route->method == Method::kPost; post ? method != "POST" : method != "GET" && method != "HEAD") {
-    return Response::error(http_status::kWrongMethod, fmt::format("{} takes {}", path, post ? "POST" : "GET"));
+    return HttpResponse::error(http_status::kWrongMethod, fmt::format("{} takes {}", path, post ? "POST" : "GET"));
   }
   if (const TokenRole needed = role_for(path, route->method); caller.role < needed) {
-    return Response::error(http_status::kForbidden, fmt::format("{} needs the role {}, and the token '{}' has {}", path,
-                                                                kTokenRoleNames.at(raw(needed)), caller.name,
-                                                                kTokenRoleNames.at(raw(caller.role))));
+    return HttpResponse::error(http_status::kForbidden, fmt::format("{} needs the role {}, and the token '{}' has {}",
+                                                                    path, kTokenRoleNames.at(raw(needed)), caller.name,
+                                                                    kTokenRoleNames.at(raw(caller.role))));
   }
   // Clients and gateways take either header as leave to repeat a call. See journal/idempotency-keys.md.
   for (const char* name : {"Idempotency-Key", "X-Idempotency-Key"}) {
     if (role_for(path, route->method) != TokenRole::kRead &&
         MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name) != nullptr) {
-      return Response::error(
+      return HttpResponse::error(
           http_status::kMalformed,
           fmt::format("refused, and never applied: nodes keep no {}, so a repeat would take effect twice; leave the "
                       "header out, and repeat only a call that was refused",
@@ -220,7 +220,7 @@ class ServerTls {
 
 class HttpServer::Daemon {
  public:
-  Daemon(int socket, const Settings& settings, NodeName self, const Tokens& tokens, Routes routes)
+  Daemon(int socket, const Settings& settings, NodeName self, const Tokens& tokens, HttpRoutes routes)
       : tokens_(&tokens),
         keys_{.key = settings.cluster.key, .other_key = settings.cluster.other_key},
         self_(self),
@@ -299,7 +299,7 @@ class HttpServer::Daemon {
   }
 
   /// Nodes read promptly, and other calls have had their effect, so only a client's reads are refused.
-  Response if_room(Exchange& call, Response response) {
+  HttpResponse if_room(Exchange& call, HttpResponse response) {
     std::string().swap(call.request.body);
     unread_bytes_ -= std::exchange(call.unread_bytes, 0);
     const std::size_t bytes = response.body.size();
@@ -310,11 +310,12 @@ class HttpServer::Daemon {
   }
 
   /// Returns the refusal, if there is no room.
-  std::optional<Response> take_room(Exchange& call, std::size_t bytes) {
+  std::optional<HttpResponse> take_room(Exchange& call, std::size_t bytes) {
     if (const std::size_t before = unread_bytes_.fetch_add(bytes); before != 0 && before + bytes > kMaxUnreadBytes) {
       unread_bytes_ -= bytes;
-      return Response::error(http_status::kUnavailable,
-                             fmt::format("refused: other clients have yet to read {} MiB of answers", before >> 20U));
+      return HttpResponse::error(
+          http_status::kUnavailable,
+          fmt::format("refused: other clients have yet to read {} MiB of answers", before >> 20U));
     }
     call.unread_bytes = bytes;
     return std::nullopt;
@@ -346,21 +347,21 @@ class HttpServer::Daemon {
     call->request.caller = caller.value_or(Caller{}).name;
     call->request.role = kTokenRoleNames.at(raw(caller.value_or(Caller{}).role));
     if (call->signature && !replays_.admit(call->signature->nonce())) {
-      call->refusal = Response::json(
+      call->refusal = HttpResponse::json(
           {{"error", "the call is a repeat, or is for another run of this node"}, {"run", replays_.run()}},
           http_status::kUnauthorized);
     } else if (!caller && is_closed && needs_token && !credentials.empty() && !path.starts_with("/v1/peer/")) {
       call->refusal =
-          Response::json({{"error", "refused: this node takes no token until it has caught up with two witnesses"},
-                          {kTokensClosed, true}},
-                         http_status::kUnavailable);
+          HttpResponse::json({{"error", "refused: this node takes no token until it has caught up with two witnesses"},
+                              {kTokensClosed, true}},
+                             http_status::kUnavailable);
     } else if (!caller && (needs_token || (path == "/metrics" && !credentials.empty() && !is_closed))) {
       call->refusal = refuse_token(connection);
     } else if (path.starts_with("/v1/peer/") && !call->signature) {
-      call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
+      call->refusal = HttpResponse::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
     } else if (needs_token && !connections_.trust(socket_of(connection), call->signature.has_value())) {
-      call->refusal = Response::error(http_status::kUnavailable,
-                                      fmt::format("refused: {} connections are already open", connection_limit()));
+      call->refusal = HttpResponse::error(http_status::kUnavailable,
+                                          fmt::format("refused: {} connections are already open", connection_limit()));
       if (route != routes_.end() && route->second.on_turned_away) {
         route->second.on_turned_away();
       }
@@ -383,9 +384,9 @@ class HttpServer::Daemon {
     }
   }
 
-  Response refuse_token(MHD_Connection* connection) {
+  HttpResponse refuse_token(MHD_Connection* connection) {
     connections_.distrust(socket_of(connection));
-    return Response::error(http_status::kUnauthorized, "send a known API token as Authorization: Bearer TOKEN");
+    return HttpResponse::error(http_status::kUnauthorized, "send a known API token as Authorization: Bearer TOKEN");
   }
 
   [[nodiscard]] std::optional<Caller> bearer_of(absl::string_view credentials) const {
@@ -405,7 +406,7 @@ class HttpServer::Daemon {
   const Tokens* tokens_;
   Cluster keys_;
   NodeName self_;
-  Routes routes_;
+  HttpRoutes routes_;
   ServerTls tls_;
   ReplayGuard replays_;
   Connections connections_{connection_limit()};
@@ -419,7 +420,7 @@ class HttpServer::Daemon {
 
 HttpServer::HttpServer(std::string_view address) : socket_(listen_on(address)) {}
 
-void HttpServer::serve(const Settings& settings, NodeName self, const Tokens& tokens, Routes routes) {
+void HttpServer::serve(const Settings& settings, NodeName self, const Tokens& tokens, HttpRoutes routes) {
   call_as(self.in(settings.cluster));
   // The daemon closes its own copy of the socket.
   daemon_ = std::make_unique<Daemon>(checked(::fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0), "cannot start the HTTP server"),
@@ -432,4 +433,4 @@ HttpServer::~HttpServer() {
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "detector/http/http.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline constexpr std::size_t kMaxBodyBytes = std::size_t{1} << 20U;
 /// A signed call may carry all orders, or a whole change of prefixes.
@@ -34,7 +34,7 @@ class HttpServer {
 
   /// Paths under /v1/ need one of the `tokens`, which must outlive the server, or a signature for the node `self`.
   /// Those under /v1/peer/ need the latter. A signed call is taken once.
-  void serve(const Settings& settings, NodeName self, const Tokens& tokens, Routes routes);
+  void serve(const Settings& settings, NodeName self, const Tokens& tokens, HttpRoutes routes);
 
  private:
   class Daemon;
@@ -43,4 +43,4 @@ class HttpServer {
   std::unique_ptr<Daemon> daemon_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline void require_ssl(bool has_succeeded) {
   if (!has_succeeded) {
@@ -24,4 +24,4 @@ std::unique_ptr<Object, Result (*)(Object*)> owned(Object* object, Result (*free
   return {object, free};
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,22 +10,22 @@
 #include "detector/config/roster.hpp"
 #include "detector/http/http_client.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Usable from any thread.
-struct Peers {
+struct HttpPeers {
   const Roster* roster = nullptr;
   std::function<std::vector<std::uint16_t>()> silent_publishers;
   NodeName self;
 
-  [[nodiscard]] Answer ask(NodeName node, const Call& call) const {
+  [[nodiscard]] HttpAnswer ask(NodeName node, const Call& call) const {
     return Client(roster->get()->cluster).ask(node, call);
   }
-  [[nodiscard]] std::vector<Answer> ask_all(std::span<const NodeName> nodes, const Call& call) const {
+  [[nodiscard]] std::vector<HttpAnswer> ask_all(std::span<const NodeName> nodes, const Call& call) const {
     return Client(roster->get()->cluster).ask_all(nodes, call);
   }
 
-  [[nodiscard]] Duration longest_round_trip() const { return service::longest_round_trip(roster->get()->cluster); }
+  [[nodiscard]] Duration longest_round_trip() const { return detector::longest_round_trip(roster->get()->cluster); }
 
   /// Leaves out the silent ones, which would cost a timeout. With no switch all are silent, and none is left out.
   [[nodiscard]] std::vector<NodeName> heard(std::vector<NodeName> replicas) const {
@@ -39,4 +39,4 @@ struct Peers {
   }
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

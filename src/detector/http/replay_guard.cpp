@@ -2,7 +2,7 @@
 
 #include <random>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// Never zero, which a caller sends until it knows the receiver's.
@@ -56,4 +56,4 @@ void CallCounter::learn(const std::string& address, std::uint64_t receiver_run) 
   last_[address].receiver_run = receiver_run;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

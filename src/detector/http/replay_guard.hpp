@@ -8,7 +8,7 @@
 #include <mutex>
 #include <string>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// What makes a call unique.
 struct CallNonce {
@@ -58,4 +58,4 @@ class CallCounter {
   std::map<std::string, CallNonce> last_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

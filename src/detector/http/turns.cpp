@@ -4,9 +4,9 @@
 
 #include "runtime/os/thread.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
-Response Turns::take(const std::function<Response()>& work) {
+HttpResponse Turns::take(const std::function<HttpResponse()>& work) {
   constexpr auto kPatience = std::chrono::seconds(5);
   if (std::unique_lock lock(mutex_); freed_.wait_for(lock, kPatience, [this] { return free_ != 0; })) {
     --free_;
@@ -25,8 +25,8 @@ Response Turns::take(const std::function<Response()>& work) {
   if (!thread_.joinable()) {
     thread_ = start_thread([this](const std::stop_token& stop) { serve(stop); });
   }
-  next_ = std::packaged_task<Response()>([&work] { return response_of(work); });
-  std::future<Response> response = next_.get_future();
+  next_ = std::packaged_task<HttpResponse()>([&work] { return response_of(work); });
+  std::future<HttpResponse> response = next_.get_future();
   given_.notify_one();
   lock.unlock();
   return response.get();
@@ -34,16 +34,18 @@ Response Turns::take(const std::function<Response()>& work) {
 
 void Turns::serve(const std::stop_token& stop) {
   for (std::unique_lock lock(mutex_); given_.wait(lock, stop, [this] { return next_.valid(); }); lock.lock()) {
-    std::packaged_task<Response()> task = std::exchange(next_, {});
+    std::packaged_task<HttpResponse()> task = std::exchange(next_, {});
     lock.unlock();
     task();
   }
 }
 
-Response response_of(const std::function<Response()>& work) try { return work(); } catch (const HttpError& error) {
-  return Response::error(error.status(), error.what());
+HttpResponse response_of(const std::function<HttpResponse()>& work) try {
+  return work();
+} catch (const HttpError& error) {
+  return HttpResponse::error(error.status(), error.what());
 } catch (const std::exception& error) {
-  return Response::error(http_status::kInternal, error.what());
+  return HttpResponse::error(http_status::kInternal, error.what());
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -8,10 +8,10 @@
 
 #include "detector/http/http.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// What it gives, or the error that it throws.
-Response response_of(const std::function<Response()>& work);
+HttpResponse response_of(const std::function<HttpResponse()>& work);
 
 /// Usable from any thread.
 class Turns {
@@ -21,7 +21,7 @@ class Turns {
   explicit Turns(unsigned at_once) : is_serial_(at_once == 1), free_(at_once) {}
 
   /// Throws HttpError if its turn does not come within a few seconds.
-  Response take(const std::function<Response()>& work);
+  HttpResponse take(const std::function<HttpResponse()>& work);
 
  private:
   void serve(const std::stop_token& stop);
@@ -31,8 +31,8 @@ class Turns {
   std::condition_variable freed_;
   unsigned free_;
   std::condition_variable_any given_;
-  std::packaged_task<Response()> next_;
+  std::packaged_task<HttpResponse()> next_;
   std::jthread thread_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,9 +5,10 @@
 
 #include "detector/http/http_client.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// `ca_file` is for an https URL. Throws Error if either is bad.
-Answer ask_url(std::string_view url, const std::filesystem::path& ca_file, const std::string& token, const Call& call);
+HttpAnswer ask_url(std::string_view url, const std::filesystem::path& ca_file, const std::string& token,
+                   const Call& call);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

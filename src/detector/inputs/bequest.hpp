@@ -8,12 +8,12 @@
 
 #include "detector/inputs/kept_datagrams.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A set of such records. Its name is the same at every replica that got its datagram, and it has none if another
 /// replica could not count it without a guess.
 struct UnreadSet {
-  Ticket ticket;
+  DatagramTicket ticket;
   std::optional<std::uint64_t> name;
 };
 
@@ -41,4 +41,4 @@ struct Estate {
   Time sought_until;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include <chrono>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostPortsFollowed = 1024;
@@ -31,7 +31,7 @@ bool Border::Drought::is_long() const {
 }
 
 Border::Verdict Border::judge(const Passage& passage, const Measuring& declared, Time now) {
-  const bool came_where_sampled = declared.samples == Samples::kArrivals && passage.way != Way::kDeparture;
+  const bool came_where_sampled = declared.samples == Samples::kArrivals && passage.way != MeasuredWay::kDeparture;
   const std::uint32_t port = passage.input == 0 && came_where_sampled ? passage.sampled_at : passage.input;
   const bool is_border = declared.is_border(port);
   of_border_.note(is_border, now);
@@ -54,9 +54,9 @@ Border::Verdict Border::judge_at_border(const Passage& passage, Samples samples,
   if (samples == Samples::kTwice) {
     return {passage.is_discarded ? Share::kAll : Share::kHalf};
   }
-  const bool is_shown = passage.way == Way::kArrival || passage.way == Way::kDeparture;
+  const bool is_shown = passage.way == MeasuredWay::kArrival || passage.way == MeasuredWay::kDeparture;
   if (samples != Samples::kBoth) {
-    if (is_shown && (passage.way == Way::kArrival) != (samples == Samples::kArrivals)) {
+    if (is_shown && (passage.way == MeasuredWay::kArrival) != (samples == Samples::kArrivals)) {
       other_way_.note(now);
       return {};
     }
@@ -67,10 +67,10 @@ Border::Verdict Border::judge_at_border(const Passage& passage, Samples samples,
   }
   if (is_shown) {
     shown_.note(now);
-    if (passage.way == Way::kArrival && passage.lacks_output) {
+    if (passage.way == MeasuredWay::kArrival && passage.lacks_output) {
       arrival_with_no_output_.note(now);
     }
-    return {passage.way == Way::kArrival ? Share::kAll : Share::kNone};
+    return {passage.way == MeasuredWay::kArrival ? Share::kAll : Share::kNone};
   }
   if (is_mixed(passage.way, now)) {
     mixed_.note(now);
@@ -110,4 +110,4 @@ std::optional<std::string> Border::contradiction(const Measuring& declared, Time
   return std::nullopt;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

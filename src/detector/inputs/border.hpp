@@ -12,7 +12,7 @@
 #include "detector/inputs/measuring.hpp"
 #include "detector/inputs/pulse.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The declaration alone decides what counts. What the measurements show against it is only reported, and keeps those
 /// in doubt from proving a ban.
@@ -46,8 +46,8 @@ class Border {
 
   Verdict judge_at_border(const Passage& passage, Samples samples, Time now);
   /// Whether some packets may have one sample that counts half, and another that counts all or nothing.
-  [[nodiscard]] bool is_mixed(Way unclear, Time now) const {
-    return (unclear == Way::kTurn ? arrival_with_no_output_ : shown_).at(now);
+  [[nodiscard]] bool is_mixed(MeasuredWay unclear, Time now) const {
+    return (unclear == MeasuredWay::kTurn ? arrival_with_no_output_ : shown_).at(now);
   }
 
   // These are all of packets that came by border ports.
@@ -62,4 +62,4 @@ class Border {
   std::set<std::uint32_t> other_ports_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 
 #include <cstddef>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 std::uint32_t print_of(Bytes body) { return static_cast<std::uint32_t>(crc32_z(0, body.data(), body.size())); }
@@ -54,4 +54,4 @@ std::optional<DatagramHeader> read_header(ExportProtocol protocol, Bytes bytes) 
   return protocol == ExportProtocol::kSflow ? read_sflow(bytes) : read_flows(bytes);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

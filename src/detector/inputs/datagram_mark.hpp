@@ -7,7 +7,7 @@
 #include "detector/inputs/router.hpp"
 #include "detector/packets/bytes.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A datagram's place among those that its router numbers together. It is the same at every replica that gets it.
 struct DatagramMark {
@@ -33,4 +33,4 @@ struct DatagramHeader {
 /// Empty if the bytes do not begin as that protocol.
 std::optional<DatagramHeader> read_header(ExportProtocol protocol, Bytes bytes);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

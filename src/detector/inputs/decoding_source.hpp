@@ -9,7 +9,7 @@
 
 #include "detector/inputs/exporter_source.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A Decoder has the members `router` and `counter`, and answers sweep(), interval() and add_troubles().
 template <typename Decoder>
@@ -45,7 +45,7 @@ class DecodingSource : public ExporterSource {
            });
   }
 
-  void sweep(Time now, Tally& tally) final {
+  void sweep(Time now, TrafficTally& tally) final {
     for (auto& [name, decoder] : decoders_) {
       decoder.counter.set_own(is_counted_here(name));
       decoder.sweep(now, tally);
@@ -67,7 +67,7 @@ class DecodingSource : public ExporterSource {
     }
   }
 
-  void add_troubles(Time now, std::vector<Trouble>& troubles) const final {
+  void add_troubles(Time now, std::vector<InputTrouble>& troubles) const final {
     add_unreadable(now, troubles);
     for (const Decoder& decoder : counted()) {
       if (troubles.size() < kMostTroubles) {
@@ -79,4 +79,4 @@ class DecodingSource : public ExporterSource {
   std::map<std::string, Decoder> decoders_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

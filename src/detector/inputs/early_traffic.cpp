@@ -6,7 +6,7 @@
 #include "detector/prefixes/matcher.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 bool EarlyTraffic::is_settled(Key key) const { return key != kNoKey && table_.is_confirmed(key); }
 
@@ -93,4 +93,4 @@ std::vector<EarlyTraffic::Destination> EarlyTraffic::take() {
   return taken;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 
 #include "detector/prefixes/prefix_table.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A starting replica may lack changes that were made long ago. The counts that it holds back cannot be split by their
 /// keys alone, so this keeps them by address too, and they can be counted again by the right table.
@@ -55,4 +55,4 @@ class EarlyTraffic {
   absl::flat_hash_map<std::tuple<Family, std::uint64_t, std::uint64_t>, Key> stand_ins_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include "detector/inputs/sflow.hpp"
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -127,4 +127,4 @@ std::optional<Time> ExporterClock::settled_boot() const {
   return is_settled && dated_until_ >= arrived_ ? std::optional(boot_) : std::nullopt;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 
 #include "detector/inputs/tally.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The longest that the standard lets an exporter keep a sample.
 inline constexpr Duration kStandardHold = std::chrono::seconds(1);
@@ -94,4 +94,4 @@ class ExporterClock {
   bool overlaps_ = true;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -28,7 +28,7 @@ constexpr Duration kSweepInterval = 100ms;
 
 }  // namespace
 
-Ticket ExporterGate::hear(const Arrived& datagram, bool is_crowded) {
+DatagramTicket ExporterGate::hear(const Arrived& datagram, bool is_crowded) {
   standing_.heard = datagram.time;
   // It belongs before the cut, where the new owner does not count it.
   if (note_end(datagram) && state() != State::kHolder && datagram.time < cut_.made + kOvertakingLasts) {
@@ -40,7 +40,7 @@ Ticket ExporterGate::hear(const Arrived& datagram, bool is_crowded) {
   if (const Fate fate = state() == State::kHolder ? judge(datagram) : Fate::kCounted; fate != Fate::kCounted) {
     return {.fate = fate, .signals = false};
   }
-  Ticket ticket{.signals = standing_.signals(datagram.time), .proves = state() != State::kUnknown};
+  DatagramTicket ticket{.signals = standing_.signals(datagram.time), .proves = state() != State::kUnknown};
   if (state() != State::kHolder || datagram.time >= granted_until_) {
     if (is_crowded && kept_.size() > kLeastKept) {
       kept_.pile_up_oldest();
@@ -84,7 +84,7 @@ void ExporterGate::declare(bool is_here, Time now) {
   }
 }
 
-void ExporterGate::hold(const Router& router, const std::optional<Cut>& cut, Time asked) {
+void ExporterGate::hold(const Router& router, const std::optional<OwnerCut>& cut, Time asked) {
   const State before = std::exchange(standing_.state, State::kHolder);
   if (cut || before == State::kHeir || before == State::kOthers || before == State::kForcing) {
     handover_.reset();
@@ -194,7 +194,7 @@ void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_
   has_question = true;
 }
 
-Ticket ExporterGates::hear(const Sender& sender, const Arrived& datagram) {
+DatagramTicket ExporterGates::hear(const Sender& sender, const Arrived& datagram) {
   if (!routers_) {
     return {};
   }
@@ -203,7 +203,7 @@ Ticket ExporterGates::hear(const Sender& sender, const Arrived& datagram) {
     return {.fate = Fate::kLeftOut, .signals = false};
   }
   ExporterGate& gate = gates_[place_of(*router)];
-  Ticket ticket = gate.hear(datagram, is_crowded_);
+  DatagramTicket ticket = gate.hear(datagram, is_crowded_);
   ticket.is_timed = !ticket.kept || !doubted_ || (knows_rivals && datagram.time >= *doubted_ + kPatience);
   // Only another listener could still be counting it.
   ticket.proves = ticket.proves || !is_contested_;
@@ -270,4 +270,4 @@ bool ExporterGates::records_wait() const {
   return records_waited_ && ran_ && *ran_ - *records_waited_ <= (5 * kSweepInterval / 2);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -16,7 +16,7 @@
 #include "detector/inputs/kept_datagrams.hpp"
 #include "detector/inputs/router.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// An owner counts what comes for so long after it last asked the witnesses, and was answered.
 inline constexpr Duration kGrantLasts = std::chrono::seconds(3);
@@ -69,13 +69,13 @@ class ExporterGate {
   explicit ExporterGate(Time now) : standing_{.expected = now}, since_(now) {}
 
   /// For each datagram. `is_crowded` says that too many are kept, in all gates together.
-  Ticket hear(const Arrived& datagram, bool is_crowded);
+  DatagramTicket hear(const Arrived& datagram, bool is_crowded);
   void declare(bool is_here, Time now);
   void set_rivalled(bool is_rivalled) { standing_.is_rivalled = is_rivalled; }
   void set_rivals_know(Time time) { standing_.rivals_know = time; }
 
   /// The witnesses named this replica as the holder when it asked. `cut` is the previous holder's, given once.
-  void hold(const Router& router, const std::optional<Cut>& cut, Time asked);
+  void hold(const Router& router, const std::optional<OwnerCut>& cut, Time asked);
   /// Nobody had begun to force the router away at that time.
   void renew(Time asked);
   /// Stops counting. Only just after hold(), so that all before the cut has counted.
@@ -95,7 +95,7 @@ class ExporterGate {
   /// It has counts that may enter the totals later.
   [[nodiscard]] bool holds_counts() const;
   /// While it is leaving.
-  [[nodiscard]] const Cut& cut() const { return cut_; }
+  [[nodiscard]] const OwnerCut& cut() const { return cut_; }
   [[nodiscard]] KeptDatagrams& kept() { return kept_; }
   [[nodiscard]] const KeptDatagrams& kept() const { return kept_; }
 
@@ -111,12 +111,12 @@ class ExporterGate {
 
   Standing standing_;
   Time granted_until_;
-  /// As in Cut.
+  /// As in OwnerCut.
   Time since_;
   Ends ends_;
   /// As they were when it became the heir.
   Ends ends_before_;
-  Cut cut_;
+  OwnerCut cut_;
   std::optional<Handover> handover_;
   KeptDatagrams kept_;
   KeptDatagrams::Decided decided_;
@@ -134,7 +134,7 @@ class ExporterGates {
   /// `is_contested` says that other replicas have listeners too. A router keeps its gate if it keeps a sender.
   void declare(std::shared_ptr<const Routers> routers, std::uint16_t self, bool is_contested, Time now);
   /// For a declared sender.
-  Ticket hear(const Sender& sender, const Arrived& datagram);
+  DatagramTicket hear(const Sender& sender, const Arrived& datagram);
   void note_stranger(const Sender& sender, ExportProtocol protocol, Time now);
   /// The inputs are being read. A replica that stood still may have lost its routers, and first asks about that.
   void note_running(Time now);
@@ -192,4 +192,4 @@ class ExporterGates {
   std::optional<Time> records_waited_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Such an exporter pauses and then sends a rush, again and again. Traffic that comes in pulses looks the same, so this
 /// is only reported, and changes no date.
@@ -48,4 +48,4 @@ class HoldCheck {
   unsigned rushes_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

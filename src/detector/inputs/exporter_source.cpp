@@ -15,7 +15,7 @@
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/host_port.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// The kernel lowers it to net.core.rmem_max.
@@ -74,7 +74,7 @@ void ExporterSource::set_options(const ExporterOptions& options) {
   redeclare();
 }
 
-void ExporterSource::read(Time now, Tally& tally) {
+void ExporterSource::read(Time now, TrafficTally& tally) {
   const bool is_backlog = !std::exchange(started_, true);
   tally.gates().note_running(now);
   Stamps stamps;
@@ -90,7 +90,7 @@ void ExporterSource::read(Time now, Tally& tally) {
     if (is_backlog) {
       ++tally.counters().skipped;
     } else {
-      const auto stamp = load<timespec>(control, CMSG_LEN(0));
+      const auto stamp = load_big_endian<timespec>(control, CMSG_LEN(0));
       const Duration stamped = std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec);
       admit(Bytes(buffer_).first(static_cast<std::size_t>(size)), {address_of(sender), sender.sin6_port},
             stamps.time_of(stamped).value_or(now), now, tally);
@@ -110,7 +110,7 @@ void ExporterSource::read(Time now, Tally& tally) {
   }
 }
 
-void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, Tally& tally) {
+void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, TrafficTally& tally) {
   // A pause may begin within a pull, and a pull that is only long is none.
   tally.gates().note_running(std::max(now, Clock::now()));
   const std::optional<DatagramHeader> header = read_header(options_.protocol, bytes);
@@ -135,7 +135,7 @@ void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arriv
   }
 }
 
-void ExporterSource::add_unreadable(Time now, std::vector<Trouble>& troubles) const {
+void ExporterSource::add_unreadable(Time now, std::vector<InputTrouble>& troubles) const {
   if (unreadable_sender_ && unreadable_.at(now)) {
     troubles.push_back({protocol_.unreadable_cause,
                         fmt::format("What {} sends is not {}", unreadable_sender_->to_string(), protocol_.expected),
@@ -152,4 +152,4 @@ std::uint32_t ExporterSource::new_drops() {
   return info[SK_MEMINFO_DROPS] - std::exchange(drops_, info[SK_MEMINFO_DROPS]);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

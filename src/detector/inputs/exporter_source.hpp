@@ -13,7 +13,7 @@
 #include "detector/inputs/source.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 struct ExporterSocket {
   Address address;
@@ -25,12 +25,12 @@ struct ExporterSocket {
 void try_listening(const ExporterOptions& options, bool holds_port);
 
 /// A datagram from a declared router. Its ticket says what becomes of its samples.
-struct Delivery {
+struct RouterDatagram {
   Bytes bytes;
   ExporterSocket sender;
   Time arrival;
   const Router& router;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members): it is only an argument.
-  Ticket ticket;
+  DatagramTicket ticket;
 };
 
 /// Takes datagrams from the declared routers through their gates, and notes who else sends.
@@ -53,9 +53,9 @@ class ExporterSource : public Source {
 
   /// At the router's owner and at other replicas alike, so that a new owner knows its templates. False if the bytes
   /// are not of this protocol.
-  virtual bool take(const Delivery& delivery, Time now, Tally& tally) = 0;
+  virtual bool take(const RouterDatagram& delivery, Time now, TrafficTally& tally) = 0;
   /// Ten times a second.
-  virtual void sweep(Time now, Tally& tally) = 0;
+  virtual void sweep(Time now, TrafficTally& tally) = 0;
   /// The routers in options() may have changed.
   virtual void redeclare() = 0;
 
@@ -63,11 +63,11 @@ class ExporterSource : public Source {
   /// As of the last sweep. Only that replica reports on a router.
   [[nodiscard]] bool is_counted_here(std::string_view router) const { return !left_.contains(router); }
   /// For datagrams that are not of this protocol.
-  void add_unreadable(Time now, std::vector<Trouble>& troubles) const;
+  void add_unreadable(Time now, std::vector<InputTrouble>& troubles) const;
 
  private:
-  void read(Time now, Tally& tally) final;
-  void admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, Tally& tally);
+  void read(Time now, TrafficTally& tally) final;
+  void admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, TrafficTally& tally);
   std::uint32_t new_drops();
 
   Protocol protocol_;
@@ -85,4 +85,4 @@ class ExporterSource : public Source {
   std::array<std::uint8_t, 65'536> buffer_{};
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

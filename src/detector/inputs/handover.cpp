@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -46,7 +46,7 @@ bool precedes(const DatagramMark& first, const DatagramMark& second) {
          ms_past(first, second) >= -kLongestLag.count();
 }
 
-Handover::Handover(Cut cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now)
+Handover::Handover(OwnerCut cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now)
     : cut_(std::move(cut)), same_datagrams_(same_datagrams), over_(std::max(now, cut_.since) + kLongestLag) {
   Time last_there = cut_.since;
   for (const auto& [name, end] : cut_.ends) {
@@ -135,4 +135,4 @@ Fate Handover::judge_by_time(const Arrived& datagram, const Arrived& end, const 
                                                                                          : Fate::kLeftOut;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

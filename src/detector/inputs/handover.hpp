@@ -10,7 +10,7 @@
 #include "detector/inputs/datagram_mark.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Where only their times can tell, one moment's datagrams reach two replicas within this time, by their clocks.
 inline constexpr Duration kPathsDiffer = std::chrono::seconds(2);
@@ -31,12 +31,12 @@ bool precedes(const DatagramMark& first, const DatagramMark& second);
 using Ends = std::map<std::uint64_t, Arrived>;
 
 /// Where an owner stopped counting.
-struct Cut {
+struct OwnerCut {
   /// It cannot say what was counted before this time, by its own path from the router.
   Time since;
   Time made;
   Ends ends;
-  friend bool operator==(const Cut&, const Cut&) = default;
+  friend bool operator==(const OwnerCut&, const OwnerCut&) = default;
 };
 
 enum class Fate : std::uint8_t {
@@ -52,7 +52,7 @@ class Handover {
  public:
   /// `kept` is what the new owner has kept so far, oldest first, and `before` the last that it heard before those.
   /// `same_datagrams` is as the router is declared.
-  Handover(Cut cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now);
+  Handover(OwnerCut cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now);
 
   /// For each datagram in the order of arrival, beginning with the kept ones.
   Fate judge(const Arrived& datagram);
@@ -73,7 +73,7 @@ class Handover {
 
   [[nodiscard]] Fate judge_by_time(const Arrived& datagram, const Arrived& end, const Stream& stream) const;
 
-  Cut cut_;
+  OwnerCut cut_;
   bool same_datagrams_;
   Time over_;
   /// The router stopped sending to the old owner before it began to send here.
@@ -81,4 +81,4 @@ class Handover {
   std::map<std::uint64_t, Stream> streams_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -18,7 +18,7 @@
 #include "detector/prefixes/text.hpp"
 #include "runtime/os/thread.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kDigits = 16;
@@ -40,7 +40,7 @@ Descriptor socket_by(decltype(::connect) call, std::string_view cluster, const s
 }
 
 /// The answer to an offer's taker: a stamp, and the claim's descriptor.
-struct Grant {
+struct ClaimAnswer {
   Duration stamp{};
   iovec data{&stamp, sizeof stamp};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
@@ -90,7 +90,7 @@ Descriptor ask(const Descriptor& giver, Duration& stamp) {
   }
   // An answer has now either come, or cannot be sent.
   ::shutdown(giver.fd(), SHUT_RD);
-  Grant grant;
+  ClaimAnswer grant;
   Descriptor claim(grant.receive(giver));
   stamp = grant.stamp;
   return claim;
@@ -129,7 +129,7 @@ void InterfaceOffer::answer(const Descriptor& taker, int claim, Duration lead, c
   }
   let_go([&] {
     const Duration stamp = stamp_.value_or(std::max(wish, wall_clock() + lead));
-    if (Grant{stamp}.send(taker, claim) && !std::exchange(stamp_, stamp)) {
+    if (ClaimAnswer{stamp}.send(taker, claim) && !std::exchange(stamp_, stamp)) {
       ends_ = time_of(stamp);
     }
     return stamp_;
@@ -177,4 +177,4 @@ Takeover take_interface(std::string_view cluster, const std::string& interface, 
   return takeover;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "runtime/os/descriptor.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The kernel stamps frames by it.
 inline Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
@@ -67,4 +67,4 @@ struct Takeover {
 Takeover take_interface(std::string_view cluster, const std::string& interface, Descriptor& claim,
                         const std::function<void(bool is_offered)>& open);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -19,7 +19,7 @@
 #include "detector/inputs/source.hpp"
 #include "detector/packets/chosen_tap.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr Duration kDropsInterval = std::chrono::milliseconds(100);
@@ -84,7 +84,7 @@ class InterfaceSource final : public Source {
     const PortDrops::Losses losses = port_drops_.look(index_, way.possible, capture_.is_at_tc());
     const std::vector<std::string> dropping =
         losses.frames > 0 ? interface_names({losses.worst}) : std::vector<std::string>();
-    std::optional<Trouble> dead_port = find_dead_port(interface_names(way.known));
+    std::optional<InputTrouble> dead_port = find_dead_port(interface_names(way.known));
     std::vector<std::string> merge = interface_names(stack_of(index_));
     std::erase_if(merge, [this](const std::string& device) { return !merging(device); });
     const bool has_lapsed = watch_.has_lapsed(way.known);
@@ -121,14 +121,14 @@ class InterfaceSource final : public Source {
     return now;
   }
 
-  [[nodiscard]] std::optional<Trouble> outage_of(const std::string& device) const {
+  [[nodiscard]] std::optional<InputTrouble> outage_of(const std::string& device) const {
     const std::optional<ifreq> state = ask_kernel(device, SIOCGIFFLAGS);
     const int flags = state ? state->ifr_flags : IFF_UP | IFF_RUNNING;
     if ((flags & IFF_UP) == 0) {
-      return Trouble{"input_down", fmt::format("The interface {0} is down. Run `ip link set {0} up`.", device)};
+      return InputTrouble{"input_down", fmt::format("The interface {0} is down. Run `ip link set {0} up`.", device)};
     }
     if ((flags & IFF_RUNNING) == 0) {
-      return Trouble{
+      return InputTrouble{
           "input_no_carrier",
           fmt::format("The interface {} has no carrier. Check its cable and the port at the other end.", device)};
     }
@@ -136,11 +136,11 @@ class InterfaceSource final : public Source {
   }
 
   /// A port that has been switched off all along is a spare.
-  std::optional<Trouble> find_dead_port(std::vector<std::string> ports) {
-    std::optional<Trouble> dead;
+  std::optional<InputTrouble> find_dead_port(std::vector<std::string> ports) {
+    std::optional<InputTrouble> dead;
     std::erase(ports, device_);
     std::erase_if(ports, [&](const std::string& port) {
-      const std::optional<Trouble> outage = outage_of(port);
+      const std::optional<InputTrouble> outage = outage_of(port);
       const bool is_spare = outage && outage->cause == "input_down" && std::ranges::count(used_ports_, port) == 0;
       if (outage && !is_spare) {
         dead = {outage->cause,
@@ -183,7 +183,7 @@ class InterfaceSource final : public Source {
   }
 
   /// Returns the size of its packet, or zero if the kernel has said that it is merged.
-  std::uint32_t count(const Tap::Arrival& frame, const Dating& dating, Time now, Tally& tally) {
+  std::uint32_t count(const Tap::Arrival& frame, const Dating& dating, Time now, TrafficTally& tally) {
     Packet packet =
         frame.link ? parse_packet(*frame.link, frame.frame, frame.wire_bytes) : Packet{.kind = Packet::Kind::kNotIp};
     const std::uint32_t outer_bytes = packet.ip_bytes;
@@ -209,7 +209,7 @@ class InterfaceSource final : public Source {
     return frame.merger ? 0 : outer_bytes;
   }
 
-  void read(Time now, Tally& tally) override {
+  void read(Time now, TrafficTally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
     // Asking is too dear for every pull.
     const bool counts_drops = is_backlog || now >= next_drops_;
@@ -248,7 +248,7 @@ class InterfaceSource final : public Source {
     }
   }
 
-  void add_notes(std::vector<Trouble>& troubles) const {
+  void add_notes(std::vector<InputTrouble>& troubles) const {
     const std::string& cause = capture_.why_no_xdp();
     if (is_behind_xdp_) {
       troubles.push_back({"", fmt::format("What the XDP program of {} drops or redirects is not counted, because {}.",
@@ -273,7 +273,7 @@ class InterfaceSource final : public Source {
     return renamed_ ? "it was renamed or deleted" : "a program was removed from it";
   }
 
-  void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
+  void add_troubles(Time now, std::vector<InputTrouble>& troubles) const override {
     add_if_unreadable(troubles);
     add_notes(troubles);
     const std::scoped_lock lock(mutex_);
@@ -298,7 +298,7 @@ class InterfaceSource final : public Source {
                                       interface_),
                           false});
     }
-    const std::optional<Trouble> outage = outage_of(device_);
+    const std::optional<InputTrouble> outage = outage_of(device_);
     if (overlaps_) {
       troubles.push_back({"input_twice", fmt::format("The interface {} is not read, because it has gained a port that "
                                                      "is an input too.",
@@ -355,7 +355,7 @@ class InterfaceSource final : public Source {
   mutable std::mutex mutex_;
   std::vector<std::string> merging_;
   std::string dropping_ = interface_;
-  std::optional<Trouble> dead_port_;
+  std::optional<InputTrouble> dead_port_;
   Time lapse_shown_until_;
   Lately merged_;
 };
@@ -367,4 +367,4 @@ std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& in
   return std::make_unique<InterfaceSource>(name, inside, was_lost, std::move(is_read), way);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -13,7 +13,7 @@
 #include "detector/inputs/links.hpp"
 #include "detector/inputs/source.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// From an interface to those that get what it receives: its bridge or bond, and its VLANs.
@@ -138,4 +138,4 @@ std::string overlap_among(std::span<const std::string> interfaces) {
   return {};
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 
 #include "detector/inputs/links.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The interface of this index, and those whose frames come to it, as a bond's ports' do.
 std::set<std::uint32_t> stack_of(std::uint32_t index);
@@ -38,4 +38,4 @@ class StackWatch {
   std::set<std::uint32_t> stack_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -13,7 +13,7 @@
 #include "detector/inputs/handover.hpp"
 #include "detector/prefixes/matcher.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Of some samples or records with one key, which is kNoKey for an untracked address.
 struct KeptCount {
@@ -25,28 +25,28 @@ struct KeptCount {
 };
 
 /// One datagram, or a pile of the oldest ones of a stream.
-struct Kept {
+struct KeptDatagram {
   /// The one that has its counts.
-  Kept& self() { return pile ? *pile : *this; }
+  KeptDatagram& self() { return pile ? *pile : *this; }
   void add(const KeptCount& count);
 
   Arrived first;
   Arrived last;
   std::optional<Fate> fate;
-  std::shared_ptr<Kept> pile;
+  std::shared_ptr<KeptDatagram> pile;
   std::vector<KeptCount> counts;
   /// When there are so many, those with one key are summed.
   std::size_t sum_at = 4096;
 };
 
 /// What becomes of one datagram's samples. It holds for records that can be read only later, too.
-struct Ticket {
+struct DatagramTicket {
   /// Empty until it is decided.
   [[nodiscard]] std::optional<Fate> present_fate() const { return kept ? kept->self().fate : fate; }
 
   /// Unless it is kept.
   Fate fate = Fate::kCounted;
-  std::shared_ptr<Kept> kept;
+  std::shared_ptr<KeptDatagram> kept;
   /// They are taken for this replica's at once. They then enter the rates if they are timed, and may be evidence.
   bool signals = true;
   bool is_timed = true;
@@ -59,7 +59,7 @@ class KeptDatagrams {
  public:
   using Decided = std::vector<std::pair<Fate, KeptCount>>;
 
-  std::shared_ptr<Kept> add(const Arrived& datagram);
+  std::shared_ptr<KeptDatagram> add(const Arrived& datagram);
   /// Makes room. The oldest then shares its fate with others.
   void pile_up_oldest();
   /// Gives each its fate, in the order of arrival. A pile whose ends have different ones is left out.
@@ -76,8 +76,8 @@ class KeptDatagrams {
   [[nodiscard]] std::optional<Time> counts_since() const;
 
  private:
-  std::map<std::uint64_t, std::shared_ptr<Kept>> piles_;
-  std::deque<std::shared_ptr<Kept>> singles_;
+  std::map<std::uint64_t, std::shared_ptr<KeptDatagram>> piles_;
+  std::deque<std::shared_ptr<KeptDatagram>> singles_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

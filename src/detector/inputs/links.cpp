@@ -12,11 +12,11 @@
 #include <utility>
 #include <vector>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 LinkState parse_link(Bytes message) {
-  const auto info = load<ifinfomsg>(message, sizeof(nlmsghdr));
+  const auto info = load_big_endian<ifinfomsg>(message, sizeof(nlmsghdr));
   return {static_cast<std::uint32_t>(info.ifi_index), info.ifi_flags,
           attributes_in(message.subspan(NLMSG_LENGTH(sizeof(ifinfomsg))))};
 }
@@ -29,7 +29,7 @@ Bytes attribute(const Attributes& attributes, unsigned type) {
 
 template <typename Number>
 Number number_in(Bytes value) {
-  return value.size() < sizeof(Number) ? 0 : load<Number>(value, 0);
+  return value.size() < sizeof(Number) ? 0 : load_big_endian<Number>(value, 0);
 }
 
 Bytes info_of(const LinkState& link, unsigned type) {
@@ -47,7 +47,7 @@ void read_links(const Descriptor& socket, const std::function<void(const LinkSta
   for (ssize_t size = 1; size > 0;) {
     size = ::recv(socket.fd(), buffer.data(), buffer.size(), 0);
     for (std::size_t at = 0; std::cmp_less(at, size);) {
-      const auto header = load<nlmsghdr>(buffer, at);
+      const auto header = load_big_endian<nlmsghdr>(buffer, at);
       if (header.nlmsg_type == RTM_NEWLINK) {
         visitor(parse_link(Bytes(buffer).subspan(at, header.nlmsg_len)));
       } else if (header.nlmsg_type != RTM_DELLINK) {
@@ -70,7 +70,7 @@ void ask_about_links(const void* request, std::size_t size, const std::function<
 Attributes attributes_in(Bytes list) {
   Attributes attributes;
   for (std::size_t at = 0; at + sizeof(rtattr) <= list.size();) {
-    const auto [size, type] = load<rtattr>(list, at);
+    const auto [size, type] = load_big_endian<rtattr>(list, at);
     attributes[type] = list.subspan(at, size).subspan(sizeof(rtattr));
     at += RTA_ALIGN(size);
   }
@@ -168,4 +168,4 @@ bool LinkWatch::shows_lapse(const LinkState& link) {
   return losses > std::exchange(known, std::max(known, losses)) || (link.index == index_ && (link.flags & IFF_UP) == 0);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/packets/bytes.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 using Attributes = std::map<unsigned, Bytes>;
 
@@ -70,4 +70,4 @@ class LinkWatch {
   std::map<std::uint32_t, std::uint32_t> carrier_losses_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -7,13 +7,13 @@
 
 #include "detector/packets/packet.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The cause for a router that does not do what its [[exporter]] says.
 inline constexpr std::string_view kMisdeclared = "exporter_misdeclared";
 
 /// What it shows of where its router measured it.
-enum class Way : std::uint8_t {
+enum class MeasuredWay : std::uint8_t {
   kUnshown,
   kArrival,
   kDeparture,
@@ -22,7 +22,7 @@ enum class Way : std::uint8_t {
 };
 
 struct Passage {
-  Way way = Way::kUnshown;
+  MeasuredWay way = MeasuredWay::kUnshown;
   /// The port by which it came, or zero.
   std::uint32_t input = 0;
   /// The port that sampled it, or zero.
@@ -59,4 +59,4 @@ struct Measurement {
   std::uint32_t counted_at = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -15,7 +15,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 enum class Sends : std::uint8_t {
   kSflow,
@@ -91,4 +91,4 @@ struct Measuring {
   std::uint16_t mtu = 1500;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -14,7 +14,7 @@
 
 #include "detector/inputs/links.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 std::uint64_t excess(std::uint64_t count, std::uint64_t over) { return count - std::min(count, over); }
@@ -142,4 +142,4 @@ PortDrops::Losses PortDrops::look(std::uint32_t index, const std::set<std::uint3
   return {std::max(own, below), own > below ? index : most.worst};
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

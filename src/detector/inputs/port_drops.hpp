@@ -7,7 +7,7 @@
 
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The kernel's count of drops includes frames that arrived whole, and that no protocol of the host then wanted. A
 /// filter at each port counts those.
@@ -55,4 +55,4 @@ class PortDrops {
   std::map<std::uint32_t, Port> ports_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 #include "detector/packets/packet.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Follows something that should keep happening, at whatever pace it has.
 class Pulse {
@@ -169,4 +169,4 @@ class Legibility {
   bool often_malformed_ = false;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include "detector/inputs/source.hpp"
 #include "detector/packets/capture.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// Skipping through a long file is spread over pulls, so that it does not stall the other sources.
@@ -72,7 +72,7 @@ class ReplaySource final : public Source {
   [[nodiscard]] Time due() const override { return finished() ? Time::max() : due_; }
 
  private:
-  void read(Time now, Tally& tally) override {
+  void read(Time now, TrafficTally& tally) override {
     if (!start_) {
       const Time wanted = options_.start.value_or(now);
       start_ = options_.skip_missed ? wanted : std::max(wanted, now);
@@ -88,7 +88,7 @@ class ReplaySource final : public Source {
     }
   }
 
-  void add_troubles(Time /*now*/, std::vector<Trouble>& troubles) const override {
+  void add_troubles(Time /*now*/, std::vector<InputTrouble>& troubles) const override {
     add_if_unreadable(troubles);
     if (!capture_.error().empty()) {
       troubles.push_back({"input_damaged", fmt::format("The capture {} was read only as far as frame {}: {}.",
@@ -97,7 +97,7 @@ class ReplaySource final : public Source {
   }
 
   /// True once no frame from before `now` is left.
-  bool skip_before(Time now, Tally& tally) {
+  bool skip_before(Time now, TrafficTally& tally) {
     for (unsigned skips = 0; next_ && due_ < now; ++skips) {
       if (skips == kMaxSkipsPerPull) {
         return false;
@@ -108,8 +108,8 @@ class ReplaySource final : public Source {
     return true;
   }
 
-  void read_next(Tally& tally) {
-    const std::optional<Frame> frame = capture_.next();
+  void read_next(TrafficTally& tally) {
+    const std::optional<CapturedFrame> frame = capture_.next();
     if (!frame) {
       next_.reset();
       tally.counters().malformed += !capture_.error().empty() && options_.share == 0 ? 1 : 0;
@@ -143,4 +143,4 @@ std::unique_ptr<Source> open_replay(const ReplayOptions& options) {
   return std::make_unique<ReplaySource>(options);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

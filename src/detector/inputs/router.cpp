@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 std::string Sender::to_string() const {
   return agent ? fmt::format("{} (agent {})", from.to_string(), agent->to_string()) : from.to_string();
@@ -37,4 +37,4 @@ const Router* Routers::named(std::string_view name) const {
   return found == by_name_.end() ? nullptr : &all_[found->second];
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/inputs/measuring.hpp"
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 enum class ExportProtocol : std::uint8_t { kSflow, kIpfixOrNetflow };
 
@@ -78,4 +78,4 @@ class Routers {
   std::map<std::string, std::size_t, std::less<>> by_name_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

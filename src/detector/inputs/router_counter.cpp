@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kTurns = 1U << 16U;
@@ -36,8 +36,8 @@ void RouterCounter::follow_rate(std::uint32_t rate, Time now) {
   }
 }
 
-bool RouterCounter::count(const Measurement& measured, const Dating& dating, const Ticket& ticket, Time now,
-                          Tally& tally) {
+bool RouterCounter::count(const Measurement& measured, const Dating& dating, const DatagramTicket& ticket, Time now,
+                          TrafficTally& tally) {
   if (measured.packet.kind != Packet::Kind::kIp) {
     tally.count_at(ticket, dating, measured.packet, 1);
     return false;
@@ -64,7 +64,7 @@ bool RouterCounter::count(const Measurement& measured, const Dating& dating, con
   return true;
 }
 
-void RouterCounter::add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
+void RouterCounter::add_troubles(const std::string& name, Time now, std::vector<InputTrouble>& troubles) const {
   const auto add = [&](std::string_view cause, std::string_view what, bool blinds = false) {
     troubles.push_back({cause, fmt::format("{} {}", name, what), blinds});
   };
@@ -88,4 +88,4 @@ void RouterCounter::add_troubles(const std::string& name, Time now, std::vector<
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

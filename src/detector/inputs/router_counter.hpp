@@ -11,7 +11,7 @@
 #include "detector/inputs/scale.hpp"
 #include "detector/inputs/source.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 class RouterCounter {
  public:
@@ -25,10 +25,11 @@ class RouterCounter {
   [[nodiscard]] bool is_own() const { return is_own_; }
 
   /// The ticket is that of its datagram. False if it is no traffic that enters the network.
-  bool count(const Measurement& measured, const Dating& dating, const Ticket& ticket, Time now, Tally& tally);
+  bool count(const Measurement& measured, const Dating& dating, const DatagramTicket& ticket, Time now,
+             TrafficTally& tally);
 
   /// `name` begins each sentence.
-  void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
+  void add_troubles(const std::string& name, Time now, std::vector<InputTrouble>& troubles) const;
   /// The most packets that one sample stands for.
   [[nodiscard]] std::uint32_t sampling() const { return sampling_; }
 
@@ -41,7 +42,7 @@ class RouterCounter {
   Measuring declared_;
   bool is_own_ = true;
   Border border_;
-  Scale scale_;
+  SamplingScale scale_;
   /// By a hash of the destination.
   std::vector<bool> turns_;
   /// The largest rate in use, and the samples that have it.
@@ -49,4 +50,4 @@ class RouterCounter {
   Pulse sparsest_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "detector/packets/traffic_match.hpp"
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// An hour at over 2 Tbit/s. More is damage, which would stay in the totals for good.
@@ -27,7 +27,7 @@ constexpr std::uint64_t kTellingMultiples = 40;
 constexpr std::uint64_t kLeastHiddenFactor = 16;
 
 /// Counts so many packets like those of `flow`, as samples that each stand for at most `weight`.
-void count_samples(const Packet& flow, std::uint64_t packets, std::uint32_t weight, Scale::Count count) {
+void count_samples(const Packet& flow, std::uint64_t packets, std::uint32_t weight, SamplingScale::Count count) {
   if (packets >= weight) {
     count(resized(flow, packets / weight), weight, true);
   }
@@ -52,7 +52,7 @@ std::uint64_t flow_hash(const Packet& flow) {
   return Address::ipv6(flow.source.hash() ^ std::rotl(flow.destination.hash(), 1), rest).hash();
 }
 
-void Scale::compare(const StatedRate& stated, const Sampling& declared, Time now) {
+void SamplingScale::compare(const StatedRate& stated, const Sampling& declared, Time now) {
   stated_ = differs_.at(now) ? stated_ : StatedRate{};
   stated_.include(stated);
   if (stated.least < declared.least || stated.most > declared.most) {
@@ -62,7 +62,7 @@ void Scale::compare(const StatedRate& stated, const Sampling& declared, Time now
   }
 }
 
-void Scale::follow_multiples(std::uint64_t packets, std::uint64_t rate, const Measuring& declared, Time now) {
+void SamplingScale::follow_multiples(std::uint64_t packets, std::uint64_t rate, const Measuring& declared, Time now) {
   const bool is_new = std::exchange(last_count_, packets) != packets;
   const std::uint64_t common = std::gcd(factor_, packets);
   const bool goes_on = !declared.multiplied && (rate > 1 ? common % rate == 0 : common >= kLeastHiddenFactor);
@@ -73,11 +73,11 @@ void Scale::follow_multiples(std::uint64_t packets, std::uint64_t rate, const Me
   }
 }
 
-std::uint64_t Scale::hidden_factor() const { return multiples_ >= kTellingMultiples ? factor_ : 0; }
+std::uint64_t SamplingScale::hidden_factor() const { return multiples_ >= kTellingMultiples ? factor_ : 0; }
 
 // However many packets and records a flow has, it was drawn once. One that has a share of 1 in k of its destination's
 // packets is weighed as one of k draws, by the least that so many could stand for.
-double Scale::flows_like(const Packet& flow, double one_in, Time now) {
+double SamplingScale::flows_like(const Packet& flow, double one_in, Time now) {
   if (now >= sums_end_ || sums_.size() >= kMostSums) {
     sums_.clear();
     sums_end_ = now + kSumsLast;
@@ -91,7 +91,7 @@ double Scale::flows_like(const Packet& flow, double one_in, Time now) {
   return std::max(one_in * root * root, 1.0);
 }
 
-std::uint64_t Scale::split(const Measurement& measured, const Measuring& declared, Time now, Count count) {
+std::uint64_t SamplingScale::split(const Measurement& measured, const Measuring& declared, Time now, Count count) {
   const Packet& packet = measured.packet;
   const Sampling& sampling = declared.sampling;
   // A router that has multiplied its counts may well state that nothing is left to multiply.
@@ -135,7 +135,7 @@ std::uint64_t Scale::split(const Measurement& measured, const Measuring& declare
   return static_cast<std::uint64_t>(std::min(static_cast<double>(packets) * (higher - lower), kMostBytesInFlow));
 }
 
-std::optional<std::string> Scale::contradiction(const Measuring& declared, Time now) const {
+std::optional<std::string> SamplingScale::contradiction(const Measuring& declared, Time now) const {
   if (differs_.at(now)) {
     return fmt::format(
         "states another rate than the declared {}, so {}. Write sampling = {} in its [[exporter]], or "
@@ -154,4 +154,4 @@ std::optional<std::string> Scale::contradiction(const Measuring& declared, Time 
                "high. Write multiplied = true in its [[exporter]].";
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -13,10 +13,10 @@
 #include "detector/inputs/measuring.hpp"
 #include "detector/inputs/pulse.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Nothing counts at more than the declared rate, nor at more than the stated one.
-class Scale {
+class SamplingScale {
  public:
   /// Takes a piece of a measurement, each of whose packets stands for `rate`. One that is not sure is only for totals.
   using Count = absl::FunctionRef<void(const Packet& packet, std::uint32_t rate, bool is_sure)>;
@@ -59,4 +59,4 @@ Packet resized(Packet flow, std::uint64_t packets);
 /// Of its addresses, protocol and ports. It is the same in every process.
 std::uint64_t flow_hash(const Packet& flow);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

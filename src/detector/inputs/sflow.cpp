@@ -5,7 +5,7 @@
 
 #include "detector/packets/reader.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// No datagram of an ordinary size has more, whatever it announces.
@@ -40,7 +40,7 @@ std::optional<Link> link_of(std::uint32_t protocol) {
   }
 }
 
-void read_header_record(Reader record, FlowSample& sample) {
+void read_header_record(FieldReader record, FlowSample& sample) {
   const std::optional<Link> link = link_of(record.word());
   sample.frame_bytes = record.word();
   const std::uint32_t stripped = std::min(record.word(), sample.frame_bytes);
@@ -69,7 +69,7 @@ Packet from_ip_record(Bytes record, Family family) {
   Packet packet{Packet::Kind::kIp, family == Family::kIpv4 ? 20U : 40U, address_at(record, 8),
                 address_at(record, 8 + address_bytes), stated};
   packet.trust_stated_length();
-  Reader rest(record.subspan(8 + 2 * address_bytes));
+  FieldReader rest(record.subspan(8 + 2 * address_bytes));
   if (const std::uint32_t protocol = u32_at(record, 4); protocol <= UINT8_MAX) {
     packet.fields.protocol = static_cast<std::uint8_t>(protocol);
   }
@@ -81,7 +81,7 @@ Packet from_ip_record(Bytes record, Family family) {
 }
 
 /// The sampled header decides if it shows IP, since it holds the outermost header for certain.
-void read_records(Reader& reader, FlowSample& sample) {
+void read_records(FieldReader& reader, FlowSample& sample) {
   sample.packet = {.kind = Packet::Kind::kMalformed};
   Packet from_fields{.kind = Packet::Kind::kNotIp};
   std::uint32_t ethernet_bytes = ~std::uint32_t{0};
@@ -89,7 +89,7 @@ void read_records(Reader& reader, FlowSample& sample) {
     const std::uint32_t format = reader.word();
     const Bytes record = reader.opaque();
     if (format == kHeaderRecord && sample.packet.kind != Packet::Kind::kIp) {
-      read_header_record(Reader(record), sample);
+      read_header_record(FieldReader(record), sample);
     } else if ((format == kIpv4Record || format == kIpv6Record) && from_fields.kind != Packet::Kind::kIp) {
       from_fields = from_ip_record(record, format == kIpv4Record ? Family::kIpv4 : Family::kIpv6);
     } else if (format == kEthernetRecord && record.size() >= 4) {
@@ -114,7 +114,7 @@ struct Port {
 };
 
 /// The compact form has the kind above the value's bits.
-Port read_port(Reader& reader, bool expanded, unsigned value_bits) {
+Port read_port(FieldReader& reader, bool expanded, unsigned value_bits) {
   const std::uint32_t first = reader.word();
   return expanded ? Port{first, reader.word()} : Port{first >> value_bits, first & ((1U << value_bits) - 1)};
 }
@@ -125,15 +125,15 @@ Passage passage_of(const Port& source, const Port& input, const Port& output) {
                   .lacks_output = output.kind == 0 && output.index() == 0,
                   .is_discarded = output.kind == kDiscard};
   if (passage.sampled_at != 0 && passage.sampled_at == output.index()) {
-    passage.way = passage.sampled_at == passage.input ? Way::kTurn : Way::kDeparture;
+    passage.way = passage.sampled_at == passage.input ? MeasuredWay::kTurn : MeasuredWay::kDeparture;
   } else if (passage.sampled_at != 0 && passage.sampled_at == passage.input) {
-    passage.way = Way::kArrival;
+    passage.way = MeasuredWay::kArrival;
   }
   return passage;
 }
 
 FlowSample read_flow_sample(Bytes bytes, bool expanded) {
-  Reader reader(bytes);
+  FieldReader reader(bytes);
   FlowSample sample{.bytes = bytes};
   sample.sequence = reader.word();
   const Port source = read_port(reader, expanded, 24);
@@ -154,7 +154,7 @@ std::uint64_t hash_of(Bytes bytes) {
 }
 
 std::optional<SflowDatagram> parse_sflow(Bytes bytes) {
-  Reader reader(bytes);
+  FieldReader reader(bytes);
   const std::uint32_t version = reader.word();
   const std::uint32_t family = reader.word();  // 0 is unknown, 1 IPv4, 2 IPv6.
   const Bytes agent = reader.take(family == 2 ? 16 : std::size_t{family} * 4);
@@ -177,4 +177,4 @@ std::optional<SflowDatagram> parse_sflow(Bytes bytes) {
   return datagram;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

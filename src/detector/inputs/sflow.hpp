@@ -10,7 +10,7 @@
 #include "detector/packets/bytes.hpp"
 #include "detector/packets/packet.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// One sequence of datagrams.
 struct SflowAgent {
@@ -58,4 +58,4 @@ std::uint64_t hash_of(Bytes bytes);
 /// Empty if the bytes do not begin as sFlow version 5.
 std::optional<SflowDatagram> parse_sflow(Bytes bytes);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 std::uint64_t ip_packets(const TrafficCounters& counters) { return counters.matched + counters.unmatched; }
@@ -24,7 +24,7 @@ std::optional<Time> Stamps::time_of(Duration stamp) {
   return time > now_ ? std::nullopt : std::optional(time);
 }
 
-void Source::pull(Time now, Tally& tally) {
+void Source::pull(Time now, TrafficTally& tally) {
   const TrafficCounters before = tally.counters();
   unwrapper_.begin_pull(now);
   read(now, tally);
@@ -67,7 +67,7 @@ void Source::pull(Time now, Tally& tally) {
   }
 }
 
-void Source::add_if_unreadable(std::vector<Trouble>& troubles) const {
+void Source::add_if_unreadable(std::vector<InputTrouble>& troubles) const {
   if (legibility_.poor(now_) && !silent() && !finished()) {
     troubles.push_back(
         {"input_unreadable", fmt::format("Much of what comes from {} cannot be read as IP packets, and is not counted. "
@@ -76,8 +76,8 @@ void Source::add_if_unreadable(std::vector<Trouble>& troubles) const {
   }
 }
 
-std::vector<Trouble> Source::troubles() const {
-  std::vector<Trouble> troubles;
+std::vector<InputTrouble> Source::troubles() const {
+  std::vector<InputTrouble> troubles;
   add_troubles(now_, troubles);
   // Once tracked traffic has stopped, a port's own chatter must not pass for it.
   const bool nothing_matches = matches_.overdue(now_) && (matches_.beaten() ? !silent() && !legibility_.poor(now_)
@@ -100,7 +100,7 @@ std::vector<Trouble> Source::troubles() const {
                                                     *router, name_)});
   }
   // A source that knows of another cause has named it.
-  if (const auto named = std::ranges::find(troubles, "input_drops", &Trouble::cause); named != troubles.end()) {
+  if (const auto named = std::ranges::find(troubles, "input_drops", &InputTrouble::cause); named != troubles.end()) {
     named->blinds = dropped_.are_heavy(now_);
   } else if (dropped_.at(now_)) {
     troubles.push_back({"input_drops",
@@ -128,4 +128,4 @@ std::vector<Trouble> Source::troubles() const {
   return troubles;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -23,10 +23,10 @@
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Why a source's traffic is not all counted.
-struct Trouble {
+struct InputTrouble {
   /// A constant, for a metric's label. Empty if nothing is lost.
   std::string_view cause;
   std::string sentence;
@@ -62,7 +62,7 @@ class Source {
   virtual ~Source() = default;
 
   /// Counts the traffic up to `now` and flushes the tally. Never waits for traffic, and bad input never throws.
-  void pull(Time now, Tally& tally);
+  void pull(Time now, TrafficTally& tally);
   /// These two hold from the next pull. The source keeps what has arrived, and what it knows of its exporters.
   void set_inside(const Mirror& inside) {
     if (inside != unwrapper_.mirror()) {
@@ -83,14 +83,14 @@ class Source {
   /// Adds the drops among the packets that were pulled since the last call.
   virtual void take_drops(DropCounts& /*counts*/) {}
   /// As of the last pull. Empty while all is well.
-  [[nodiscard]] std::vector<Trouble> troubles() const;
+  [[nodiscard]] std::vector<InputTrouble> troubles() const;
   /// A pull is worth making when one of these can be read, or at the time that is due.
   [[nodiscard]] virtual std::vector<int> descriptors() const { return {}; }
   [[nodiscard]] virtual Time due() const { return Time::max(); }
   /// Checks settings that take long to ask for. Another thread may pull meanwhile.
   virtual void tend() {}
   /// After its last pull.
-  virtual void close(Tally& /*tally*/) {}
+  virtual void close(TrafficTally& /*tally*/) {}
   /// True once a file has been read to its end.
   [[nodiscard]] virtual bool finished() const { return false; }
   /// True once an interface has been deleted or renamed. Only a new source can read one that takes its name.
@@ -104,12 +104,12 @@ class Source {
   /// `name` is as in "the interface mirror0".
   Source(std::string name, Mirror inside) : name_(std::move(name)), unwrapper_(std::move(inside)) {}
 
-  virtual void read(Time now, Tally& tally) = 0;
-  virtual void add_troubles(Time now, std::vector<Trouble>& troubles) const = 0;
+  virtual void read(Time now, TrafficTally& tally) = 0;
+  virtual void add_troubles(Time now, std::vector<InputTrouble>& troubles) const = 0;
 
   [[nodiscard]] Unwrapper& unwrapper() { return unwrapper_; }
   /// For a source of frames. One of samples judges each exporter by itself.
-  void add_if_unreadable(std::vector<Trouble>& troubles) const;
+  void add_if_unreadable(std::vector<InputTrouble>& troubles) const;
   [[nodiscard]] const std::string& name() const { return name_; }
   /// Whether frames or samples have stopped coming, or never began.
   [[nodiscard]] bool silent() const { return arrivals_.overdue(now_); }
@@ -179,4 +179,4 @@ inline std::unique_ptr<Source> open_listener(const ExporterOptions& options) {
   return options.protocol == ExportProtocol::kSflow ? open_sflow(options) : open_ipfix(options);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

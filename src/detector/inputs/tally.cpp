@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// Counts with no time are in no rate. Until an add has carried that mark, the replica wakes to date them.
@@ -49,14 +49,14 @@ std::vector<Metric> TrafficCounters::metrics() const {
   };
 }
 
-Tally::Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t, std::uint32_t)> note_sampled)
+TrafficTally::TrafficTally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t, std::uint32_t)> note_sampled)
     : matcher_(std::move(matcher)), traffic_(&traffic), note_sampled_(std::move(note_sampled)) {}
 
-void Tally::spare_in(Adder& adder) { spared_ = &untimed(adder); }
+void TrafficTally::spare_in(Adder& adder) { spared_ = &untimed(adder); }
 
-void Tally::signal_in(Adder& adder) { signals_ = &untimed(adder); }
+void TrafficTally::signal_in(Adder& adder) { signals_ = &untimed(adder); }
 
-void Tally::redate(const Dating& dating, Adder* adder, bool is_estimate) {
+void TrafficTally::redate(const Dating& dating, Adder* adder, bool is_estimate) {
   flush();
   is_estimate_ = is_estimate;
   dating_ = dating;
@@ -65,7 +65,7 @@ void Tally::redate(const Dating& dating, Adder* adder, bool is_estimate) {
   sampler_.backdate(dating.from, dating.to);
 }
 
-void Tally::count(const Packet& packet, std::uint32_t rate, bool proves) {
+void TrafficTally::count(const Packet& packet, std::uint32_t rate, bool proves) {
   if (packet.kind != Packet::Kind::kIp) [[unlikely]] {
     ++(packet.kind == Packet::Kind::kNotIp ? counters_.not_ip : counters_.malformed);
     return;
@@ -90,15 +90,15 @@ void Tally::count(const Packet& packet, std::uint32_t rate, bool proves) {
   }
 }
 
-void Tally::estimate(const Dating& dating, const Packet& packet, std::uint32_t rate) {
+void TrafficTally::estimate(const Dating& dating, const Packet& packet, std::uint32_t rate) {
   if (signals_ != nullptr && packet.kind == Packet::Kind::kIp) {
     date(dating, signals_, true);
     count(packet, rate, false);
   }
 }
 
-void Tally::count_at(const Ticket& ticket, const Dating& dating, const Packet& packet, std::uint32_t rate,
-                     bool proves) {
+void TrafficTally::count_at(const DatagramTicket& ticket, const Dating& dating, const Packet& packet,
+                            std::uint32_t rate, bool proves) {
   const std::optional<Fate> fate = ticket.present_fate();
   const bool is_counted = fate == Fate::kCounted;
   const bool signals = ticket.signals && (is_counted || !fate);
@@ -117,14 +117,14 @@ void Tally::count_at(const Ticket& ticket, const Dating& dating, const Packet& p
   fate ? settle(*fate, kept) : ticket.kept->self().add(kept);
 }
 
-void Tally::take_decided() {
+void TrafficTally::take_decided() {
   counters_.without_template += std::exchange(gates_.lost_sets, 0);
   for (const auto& [fate, count] : gates_.take_decided()) {
     settle(fate, count);
   }
 }
 
-void Tally::settle(Fate fate, const KeptCount& count) {
+void TrafficTally::settle(Fate fate, const KeptCount& count) {
   const std::optional<Address> address = count.key == kNoKey ? std::nullopt : address_of(count.key);
   const bool is_tracked = (address ? key_of(*address) : count.key) != kNoKey;
   if (fate != Fate::kCounted) {
@@ -147,7 +147,7 @@ void Tally::settle(Fate fate, const KeptCount& count) {
   }
 }
 
-void Tally::add_untimed(const Address& address, Counts counts) {
+void TrafficTally::add_untimed(const Address& address, Counts counts) {
   const Key key = key_of(address);
   date({});
   traffic_->add(key, counts);
@@ -156,9 +156,11 @@ void Tally::add_untimed(const Address& address, Counts counts) {
   }
 }
 
-std::optional<Address> Tally::address_of(Key key) const { return early_ ? early_->address_of(key) : std::nullopt; }
+std::optional<Address> TrafficTally::address_of(Key key) const {
+  return early_ ? early_->address_of(key) : std::nullopt;
+}
 
-void Tally::flush() {
+void TrafficTally::flush() {
   for (Batch& batch : batches_) {
     flush(batch);
   }
@@ -167,7 +169,7 @@ void Tally::flush() {
   }
 }
 
-void Tally::flush(Batch& batch) {
+void TrafficTally::flush(Batch& batch) {
   const std::size_t size = std::exchange(batch.size, 0);
   std::array<Key, Matcher::kBatch> keys;
   matcher_.match(std::span(batch.addresses).first(size), keys);
@@ -202,7 +204,7 @@ void Tally::flush(Batch& batch) {
   }
 }
 
-Matcher Tally::replace(Matcher matcher) {
+Matcher TrafficTally::replace(Matcher matcher) {
   flush();
   std::swap(matcher_, matcher);
   for (const auto& [address, key, counts] : early_ ? early_->take() : std::vector<EarlyTraffic::Destination>()) {
@@ -211,7 +213,7 @@ Matcher Tally::replace(Matcher matcher) {
   return matcher;
 }
 
-void Tally::follow(const PrefixTable& table) {
+void TrafficTally::follow(const PrefixTable& table) {
   flush();
   if (!table.is_confirmed()) {
     (early_ ? *early_ : early_.emplace(table)).follow(table);
@@ -227,7 +229,7 @@ void Tally::follow(const PrefixTable& table) {
   }
 }
 
-std::vector<Entry> Tally::early_counts(const PrefixTable& next) {
+std::vector<Entry> TrafficTally::early_counts(const PrefixTable& next) {
   flush();
   std::vector<Entry> counts = early_ ? early_->held() : std::vector<Entry>();
   for (const Entry& lost : early_ ? early_->give_up(next) : std::vector<Entry>()) {
@@ -239,10 +241,10 @@ std::vector<Entry> Tally::early_counts(const PrefixTable& next) {
   return counts;
 }
 
-void Tally::move_aside(const std::function<std::optional<Key>(Key)>& move) {
+void TrafficTally::move_aside(const std::function<std::optional<Key>(Key)>& move) {
   gates_.each([&](const Router&, ExporterGate& gate) {
     gate.kept().move_keys([&](Key key) { return address_of(key) ? key : move(key); });
   });
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -23,7 +23,7 @@
 #include "tallycast/adder.hpp"
 #include "tallycast/node.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// What became of the input. Each field counts frames, samples or flow records, unscaled, unless it says otherwise.
 struct TrafficCounters {
@@ -121,10 +121,10 @@ struct SampleStamp {
 
 /// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
 /// may share it. Counting takes no lock and makes no system call. Once the table is confirmed, it allocates nothing.
-class Tally {
+class TrafficTally {
  public:
   /// `note_sampled` is told how many packets a sample stands for and how large each is, before the adder gets it.
-  Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t, std::uint32_t)> note_sampled = {});
+  TrafficTally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t, std::uint32_t)> note_sampled = {});
 
   /// Gives it a second adder, for the addresses that a matcher spares. It must have one before it counts by such a
   /// matcher.
@@ -144,7 +144,7 @@ class Tally {
   /// The same for one that was picked from `rate` lost packets. They enter the rates, and no total or counter.
   void estimate(const Dating& dating, const Packet& packet, std::uint32_t rate);
   /// The same for one in a router's datagram, whose ticket may keep it out of the rates or the totals.
-  void count_at(const Ticket& ticket, const Dating& dating, const Packet& packet, std::uint32_t rate,
+  void count_at(const DatagramTicket& ticket, const Dating& dating, const Packet& packet, std::uint32_t rate,
                 bool proves = true);
   /// Counts or reports what the gates have kept and now decided. Call it before the keys change.
   void take_decided();
@@ -173,10 +173,10 @@ class Tally {
   [[nodiscard]] RecentHashes<std::uint64_t>& recent_datagrams() { return recent_datagrams_; }
   [[nodiscard]] ExporterGates& gates() { return gates_; }
   [[nodiscard]] FlowMemos& memos() { return memos_; }
-  [[nodiscard]] Survey& survey() { return survey_; }
+  [[nodiscard]] RouterSurvey& survey() { return survey_; }
   /// Other threads may use its const methods.
-  [[nodiscard]] Sampler& sampler() { return sampler_; }
-  [[nodiscard]] const Sampler& sampler() const { return sampler_; }
+  [[nodiscard]] PacketSampler& sampler() { return sampler_; }
+  [[nodiscard]] const PacketSampler& sampler() const { return sampler_; }
   [[nodiscard]] TrafficCounters& counters() { return counters_; }
   [[nodiscard]] const TrafficCounters& counters() const { return counters_; }
 
@@ -222,8 +222,8 @@ class Tally {
   std::optional<EarlyTraffic> early_;
   Time unplaced_since_ = Time::max();
   FlowMemos memos_;
-  Survey survey_;
-  Sampler sampler_;
+  RouterSurvey survey_;
+  PacketSampler sampler_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

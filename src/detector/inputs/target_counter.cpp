@@ -4,7 +4,7 @@
 
 #include "protocol/fast/ingress/target_adder.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::uint64_t kUsualMtu = 1500;
@@ -101,4 +101,4 @@ void TargetCounter::count_whole(const Prefix& tracked, Counts counts, Period pas
 
 void TargetCounter::flush() const { adder_->flush(); }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

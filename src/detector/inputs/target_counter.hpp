@@ -14,7 +14,7 @@ namespace tallycast {
 class TargetAdder;
 }
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 constexpr RateTarget target_of(const Prefix& prefix, std::uint32_t limit) {
   return {prefix.address().high, prefix.address().low, limit, static_cast<std::uint8_t>(prefix.length()),
@@ -70,4 +70,4 @@ class TargetCounter {
   TargetAdder* adder_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

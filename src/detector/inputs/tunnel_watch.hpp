@@ -7,7 +7,7 @@
 #include "detector/inputs/pulse.hpp"
 #include "detector/packets/sampler.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A mirror is nearly all that its input gets, while a flood comes beside the usual traffic.
 class TunnelWatch {
@@ -45,4 +45,4 @@ class TunnelWatch {
   std::uint64_t lead_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

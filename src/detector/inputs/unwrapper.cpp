@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostRouters = 256;
@@ -14,7 +14,7 @@ bool is_among(const Address& address, const std::vector<Prefix>& prefixes) {
 
 }  // namespace
 
-Packet Unwrapper::look_inside(const Packet& outer, const Tally& tally) {
+Packet Unwrapper::look_inside(const Packet& outer, const TrafficTally& tally) {
   std::optional<Packet> inner = inside(mirror_.tunnel, outer);
   if (!inner) {
     return outer;
@@ -60,4 +60,4 @@ std::optional<std::string> Unwrapper::silent_end() const {
              : "any router";
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

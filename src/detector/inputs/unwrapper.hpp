@@ -11,7 +11,7 @@
 #include "detector/inputs/tally.hpp"
 #include "detector/packets/packet.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The tunnel in which an input's copies arrive.
 struct Mirror {
@@ -30,7 +30,7 @@ class Unwrapper {
 
   [[nodiscard]] const Mirror& mirror() const { return mirror_; }
   /// The packet to count in place of `outer`.
-  [[nodiscard]] Packet unwrap(const Packet& outer, const Tally& tally) {
+  [[nodiscard]] Packet unwrap(const Packet& outer, const TrafficTally& tally) {
     return mirror_.tunnel == Tunnel::kNone ? outer : look_inside(outer, tally);
   }
   /// The packets that are unwrapped from now on belong to the pull of this time.
@@ -39,7 +39,7 @@ class Unwrapper {
   [[nodiscard]] std::optional<std::string> silent_end() const;
 
  private:
-  [[nodiscard]] Packet look_inside(const Packet& outer, const Tally& tally);
+  [[nodiscard]] Packet look_inside(const Packet& outer, const TrafficTally& tally);
 
   Mirror mirror_;
   Time now_;
@@ -48,4 +48,4 @@ class Unwrapper {
   std::map<Address, Pulse> copies_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -2,5 +2,5 @@
 file(READ program.o digits HEX)
 string(REGEX REPLACE "(..)" "0x\\1," bytes ${digits})
 file(WRITE object.cpp "#include \"detector/kernel/object.hpp\"\n"
-           "std::span<const unsigned char> tallycast::ingest::kernel::object() {\n"
+           "std::span<const unsigned char> tallycast::detector::kernel::object() {\n"
            "  alignas(8) static const unsigned char bytes[]{${bytes}};\n  return bytes;\n}\n")

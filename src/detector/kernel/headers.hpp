@@ -7,7 +7,7 @@
 #include "detector/kernel/helpers.hpp"
 #include "detector/kernel/layout.hpp"
 
-namespace tallycast::ingest::kernel {
+namespace tallycast::detector::kernel {
 
 inline constexpr int kMostTags = 4;
 inline constexpr int kMostLabels = 8;
@@ -154,4 +154,4 @@ class HeaderReader {
   bool is_labelled_ = false;
 };
 
-}  // namespace tallycast::ingest::kernel
+}  // namespace tallycast::detector::kernel

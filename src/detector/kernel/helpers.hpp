@@ -3,7 +3,7 @@
 
 #include <linux/bpf.h>
 
-namespace tallycast::ingest::kernel {
+namespace tallycast::detector::kernel {
 
 /// A helper's address is its number.
 template <bpf_func_id kHelper, typename Result, typename... Arguments>
@@ -64,4 +64,4 @@ struct TcFrame {
   [[gnu::always_inline]] __u16 segments() const { return read_once(context->gso_segs); }
 };
 
-}  // namespace tallycast::ingest::kernel
+}  // namespace tallycast::detector::kernel

@@ -3,7 +3,7 @@
 
 #include <linux/types.h>
 
-namespace tallycast::ingest::kernel {
+namespace tallycast::detector::kernel {
 
 /// Each CPU fills a chain of blocks, which it takes from one pool. So a single queue can use all of the memory.
 inline constexpr __u32 kBlockBytes = 32U << 10U;
@@ -127,4 +127,4 @@ inline constexpr __u32 kIsFragment = 1U << 18U;
 constexpr __u32 size_of_record(__u32 captured_bytes) { return sizeof(Record) + ((captured_bytes + 7) & ~7U); }
 constexpr __u64 pool_slot(__u64 nth, __u32 block) { return (nth + 1) << 16U | block; }
 
-}  // namespace tallycast::ingest::kernel
+}  // namespace tallycast::detector::kernel

@@ -3,9 +3,9 @@
 
 #include <span>
 
-namespace tallycast::ingest::kernel {
+namespace tallycast::detector::kernel {
 
 /// An ELF file.
 std::span<const unsigned char> object();
 
-}  // namespace tallycast::ingest::kernel
+}  // namespace tallycast::detector::kernel

@@ -6,7 +6,7 @@
 #include "detector/kernel/helpers.hpp"
 #include "detector/kernel/layout.hpp"
 
-namespace tallycast::ingest::kernel {
+namespace tallycast::detector::kernel {
 
 extern "C" {
 
@@ -231,4 +231,4 @@ extern "C" {
 
 }  // extern "C"
 
-}  // namespace tallycast::ingest::kernel
+}  // namespace tallycast::detector::kernel

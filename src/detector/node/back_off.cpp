@@ -4,7 +4,7 @@
 #include <fstream>
 #include <utility>
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -38,4 +38,4 @@ void BackOff::clear() {
   }
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

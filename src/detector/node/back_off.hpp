@@ -5,7 +5,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Counts, in a file, the runs in a row that neither lasted nor stopped cleanly.
 class BackOff {
@@ -25,4 +25,4 @@ class BackOff {
   Time started_ = Clock::now();
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -10,13 +10,13 @@
 #include "detector/actor/alert_json.hpp"
 #include "detector/alerts/region_names.hpp"
 #include "detector/alerts/rule_table.hpp"
+#include "detector/api/apply_api.hpp"
+#include "detector/api/counts_api.hpp"
 #include "detector/config/node_name.hpp"
-#include "detector/node/apply/apply_api.hpp"
-#include "detector/node/counts_api.hpp"
-#include "detector/node/reports/detector_report.hpp"
-#include "detector/node/reports/outlook.hpp"
+#include "detector/reports/detector_report.hpp"
+#include "detector/reports/outlook.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// More than a detector can have.
@@ -34,7 +34,7 @@ bool asks_for_many(const Request& request) {
   });
 }
 
-Json to_json(const detect::Rate& rate) {
+Json to_json(const Rate& rate) {
   return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
 }
 
@@ -42,7 +42,7 @@ Json to_json(const detect::Rate& rate) {
 
 Detection::Detection(Configuration first, const Roster& roster, Host host)
     : roster_(&roster),
-      regions_(detect::names_of_regions(roster.get()->cluster)),
+      regions_(names_of_regions(roster.get()->cluster)),
       host_(std::move(host)),
       attacks_(host_.peers, [this] { return configuration(); }),
       detector_(host_.make_detector({.window = first.rules.window,
@@ -50,11 +50,11 @@ Detection::Detection(Configuration first, const Roster& roster, Host host)
                                      .survey = true,
                                      .reserved_tracks = kReservedTracks,
                                      .on_shown =
-                                         [this](const detect::Alert& alert) {
+                                         [this](const Alert& alert) {
                                            floods_.note(alert);
                                            feed_.note(alert);
                                          },
-                                     .clock = detect::roughly_now,
+                                     .clock = roughly_now,
                                      .holds_back =
                                          [this](const RatePeak& peak, Time now) {
                                            return transition_.is_recent(now) && transition_.holds_back(peak, now);
@@ -68,7 +68,7 @@ std::shared_ptr<const Configuration> Detection::configuration() const {
   return configuration_;
 }
 
-std::shared_ptr<const ingest::PrefixTable> Detection::serving_table() const {
+std::shared_ptr<const PrefixTable> Detection::serving_table() const {
   if (!host_.serving()) {
     throw not_caught_up();
   }
@@ -76,7 +76,7 @@ std::shared_ptr<const ingest::PrefixTable> Detection::serving_table() const {
 }
 
 void Detection::apply(Configuration next) {
-  detect::Rules compiled = std::exchange(next.compiled, {});
+  Rules compiled = std::exchange(next.compiled, {});
   auto applied = std::make_shared<const Configuration>(std::move(next));
   transition_.follow(applied, Clock::now());
   detector_->set_rules(std::move(compiled), applied->rules.window);
@@ -84,7 +84,7 @@ void Detection::apply(Configuration next) {
   configuration_.swap(applied);
 }
 
-void Detection::add_to(NodeReport& report, const detect::Coarseness& of_inputs) const {
+void Detection::add_to(NodeReport& report, const Coarseness& of_inputs) const {
   // It may wait for a witness, and the weaknesses must not age meanwhile.
   report.freshness = host_.freshness ? std::optional(host_.freshness()) : std::nullopt;
   const auto current = configuration();
@@ -112,7 +112,7 @@ void Detection::add_to(NodeReport& report, const detect::Coarseness& of_inputs) 
   assess(report, limit);
 }
 
-void Detection::add_to(Routes& routes) const {
+void Detection::add_to(HttpRoutes& routes) const {
   routes["/v1/alerts"].handle = [this](const Request& request) { return alerts(request); };
   routes["/v1/alerts/next"].handle = [this](const Request& request) { return next_alerts(request); };
   routes["/v1/top"].handle = [this](const Request& request) { return top(request); };
@@ -123,7 +123,7 @@ void Detection::add_to(Routes& routes) const {
       throw HttpError(http_status::kMalformed, "the call needs a number of changes");
     }
     transition_.settle(changes, Clock::now());
-    return Response::json(Json::object());
+    return HttpResponse::json(Json::object());
   });
   attacks_.add_to(routes);
   // Each of these takes a place at an actor, and a long list takes many times its size to make.
@@ -137,20 +137,20 @@ void Detection::add_to(Routes& routes) const {
 
 Json Detection::freshness() const { return host_.freshness ? to_json(host_.freshness()) : Json::object(); }
 
-Response Detection::alerts(const Request& request) const {
+HttpResponse Detection::alerts(const Request& request) const {
   Request rest = request;
-  const bool by_size = std::erase(rest.query, Query::value_type("keep", "largest")) != 0;
+  const bool by_size = std::erase(rest.query, HttpQuery::value_type("keep", "largest")) != 0;
   const std::size_t count = rest.count(kAllAlerts, kAllAlerts);
   const auto list = [&] { return alerts(count, by_size); };
   return std::min<std::size_t>(count, detector_->stats().alerts_active) > 10 * kShortList ? long_lists_.take(list)
                                                                                           : list();
 }
 
-Response Detection::alerts(std::size_t count, bool by_size) const {
+HttpResponse Detection::alerts(std::size_t count, bool by_size) const {
   const auto table = serving_table();
-  std::vector<detect::Alert> shown;
-  std::vector<detect::Alert> ended;
-  detect::DetectorStats stats;
+  std::vector<Alert> shown;
+  std::vector<Alert> ended;
+  DetectorStats stats;
   detector_->hold([&] {
     shown = by_size ? detector_->largest_alerts(count) : detector_->active_alerts(count);
     ended = detector_->ended_alerts();
@@ -162,7 +162,7 @@ Response Detection::alerts(std::size_t count, bool by_size) const {
   const std::vector<Json> findings = attacks_.findings(shown, host_.common_time());
   const auto roster = roster_->get();
   for (std::size_t i = 0; i < shown.size(); ++i) {
-    Json alert = act::alert_json(shown[i], *table, roster->names);
+    Json alert = alert_json(shown[i], *table, roster->names);
     alert.update(findings[i]);
     texts.push_back(to_text(alert));
   }
@@ -171,7 +171,7 @@ Response Detection::alerts(std::size_t count, bool by_size) const {
   return {http_status::kOk, with_field(head, "alerts", fmt::format("[{}]", fmt::join(texts, ",")))};
 }
 
-Response Detection::next_alerts(const Request& request) const {
+HttpResponse Detection::next_alerts(const Request& request) const {
   request.allow_only({"after"});
   std::ignore = serving_table();
   const std::optional<std::string_view> after = single_value(request, "after");
@@ -188,13 +188,13 @@ Response Detection::next_alerts(const Request& request) const {
               {"missed", events.has_gap || (after && !from)},
               {"alerts", Json::array()}};
   const auto roster = roster_->get();
-  for (const detect::Alert& alert : events.alerts) {
-    answer["alerts"].push_back(act::alert_json(alert, *configuration()->table, roster->names));
+  for (const Alert& alert : events.alerts) {
+    answer["alerts"].push_back(alert_json(alert, *configuration()->table, roster->names));
   }
-  return Response::json(answer);
+  return HttpResponse::json(answer);
 }
 
-Response Detection::top(const Request& request) const {
+HttpResponse Detection::top(const Request& request) const {
   const unsigned count = request.count(kDefaultTopCount, kMaxTopCount);
   const auto table = serving_table();
   Json answer = freshness();
@@ -205,36 +205,36 @@ Response Detection::top(const Request& request) const {
   answer["network"] = to_json(detector_->network_rate(now));
   Json& prefixes = answer["prefixes"] = Json::array();
   for (const auto& [key, rate, name] : detector_->busiest(count, now)) {
-    if (const std::optional<ingest::Prefix> prefix = table->prefix_of(key)) {
+    if (const std::optional<Prefix> prefix = table->prefix_of(key)) {
       prefixes.push_back({{"prefix", prefix->to_string()}});
       prefixes.back().update(to_json(rate));
     }
   }
-  return Response::json(answer);
+  return HttpResponse::json(answer);
 }
 
-Response Detection::peaks(const Request& request) const {
+HttpResponse Detection::peaks(const Request& request) const {
   request.allow_only({});
   const auto table = serving_table();
   const Time now = Clock::now();
   const auto rules = detector_->rules();
-  Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))}, {"peaks", Json::array()}};
+  Json answer{{"since", wall_time(std::max(started_, now - kPeakKept))}, {"peaks", Json::array()}};
   if (host_.freshness) {
     answer["fresh"] = host_.freshness().fresh;
   }
-  for (const detect::RecordedPeak& peak : detector_->peaks(now)) {
+  for (const RecordedPeak& peak : detector_->peaks(now)) {
     const std::optional<Key> key = key_of(peak.subject);
-    const std::optional<ingest::Prefix> prefix = key ? table->prefix_of(*key) : std::nullopt;
+    const std::optional<Prefix> prefix = key ? table->prefix_of(*key) : std::nullopt;
     if (prefix || !key) {
       answer["peaks"].push_back({{"prefix", prefix ? Json(prefix->to_string()) : Json()},
                                  {"rule", rules->rule(peak.subject).name},
                                  {"window_ms", std::chrono::duration<double, std::milli>(peak.window).count()},
                                  {"peak", to_json(peak.rate)},
                                  {"proven", to_json(peak.proven)},
-                                 {"at", act::wall_time(peak.at)}});
+                                 {"at", wall_time(peak.at)}});
     }
   }
-  return Response::json(answer);
+  return HttpResponse::json(answer);
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

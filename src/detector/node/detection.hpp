@@ -11,12 +11,12 @@
 #include "detector/config/configuration.hpp"
 #include "detector/http/http.hpp"
 #include "detector/http/turns.hpp"
-#include "detector/node/apply/transition.hpp"
-#include "detector/node/reports/alert_feed.hpp"
-#include "detector/node/reports/flood_board.hpp"
-#include "detector/node/reports/node_report.hpp"
+#include "detector/reports/alert_feed.hpp"
+#include "detector/reports/flood_board.hpp"
+#include "detector/reports/node_report.hpp"
+#include "detector/revisions/transition.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 inline constexpr unsigned kDefaultTopCount = 20;
 inline constexpr unsigned kMaxTopCount = 100;
@@ -30,35 +30,35 @@ class Detection {
     std::function<Freshness()> freshness;
     /// Whether clients may be answered.
     std::function<bool()> serving;
-    Peers peers;
+    HttpPeers peers;
     std::function<CommonTime()> common_time;
     /// Completes the options.
-    std::function<std::unique_ptr<detect::Detector>(detect::DetectorOptions)> make_detector;
+    std::function<std::unique_ptr<Detector>(DetectorOptions)> make_detector;
   };
 
   /// `roster` must outlive it.
   Detection(Configuration first, const Roster& roster, Host host);
 
-  [[nodiscard]] detect::Detector& detector() const { return *detector_; }
+  [[nodiscard]] Detector& detector() const { return *detector_; }
   /// Its `compiled` is empty, since the detector has those.
   [[nodiscard]] std::shared_ptr<const Configuration> configuration() const;
   /// Throws HttpError until the host is serving.
-  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> serving_table() const;
+  [[nodiscard]] std::shared_ptr<const PrefixTable> serving_table() const;
 
   void apply(Configuration next);
 
   /// Call it last, since it judges all the weaknesses in the report.
-  void add_to(NodeReport& report, const detect::Coarseness& of_inputs = {}) const;
+  void add_to(NodeReport& report, const Coarseness& of_inputs = {}) const;
   /// /v1/top, and the calls on alerts, attacks and bans.
-  void add_to(Routes& routes) const;
+  void add_to(HttpRoutes& routes) const;
 
  private:
   [[nodiscard]] Json freshness() const;
-  [[nodiscard]] Response alerts(const Request& request) const;
-  [[nodiscard]] Response alerts(std::size_t count, bool by_size) const;
-  [[nodiscard]] Response next_alerts(const Request& request) const;
-  [[nodiscard]] Response top(const Request& request) const;
-  [[nodiscard]] Response peaks(const Request& request) const;
+  [[nodiscard]] HttpResponse alerts(const Request& request) const;
+  [[nodiscard]] HttpResponse alerts(std::size_t count, bool by_size) const;
+  [[nodiscard]] HttpResponse next_alerts(const Request& request) const;
+  [[nodiscard]] HttpResponse top(const Request& request) const;
+  [[nodiscard]] HttpResponse peaks(const Request& request) const;
 
   const Roster* roster_;
   std::vector<std::string> regions_;
@@ -72,9 +72,9 @@ class Detection {
   /// Tells this run's cursors from any other's.
   std::string run_ = std::to_string(std::random_device{}());
   mutable Transition transition_;
-  std::unique_ptr<detect::Detector> detector_;
+  std::unique_ptr<Detector> detector_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Configuration> configuration_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,21 +5,21 @@
 #include <algorithm>
 #include <ranges>
 
-#include "detector/node/reports/detector_report.hpp"
-#include "detector/node/reports/outlook.hpp"
+#include "detector/reports/detector_report.hpp"
+#include "detector/reports/outlook.hpp"
 #include "runtime/api/catalog.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 void FileLimits::reload() {
   const std::scoped_lock lock(mutex_);
-  limits_ = detect::read_limits(settings_->file, settings_->cluster);
+  limits_ = read_limits(settings_->file, settings_->cluster);
   apply();
 }
 
 void FileLimits::apply() {
   known_ = node_->variables();
-  const detect::KnownRules loaded = detect::known_rules(limits_, known_);
+  const KnownRules loaded = known_rules(limits_, known_);
   use_(loaded);
   problems_ = loaded.problems;
 }
@@ -47,7 +47,7 @@ NodeReport FileLimits::report(NodeStatus own) const {
   const std::scoped_lock lock(mutex_);
   std::ranges::copy(problems_, std::back_inserter(status.problems));
   if (detectors_.all().size() == 1) {
-    detect::Detector& only = *detectors_.all().begin()->second;
+    Detector& only = *detectors_.all().begin()->second;
     add_detector(report, only);
     assess(report, only.rules()->general().rate);
     return report;
@@ -76,4 +76,4 @@ NodeReport FileLimits::report(NodeStatus own) const {
   return report;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -6,9 +6,9 @@
 
 #include "detector/alerts/variable_detectors.hpp"
 #include "detector/config/settings.hpp"
-#include "detector/node/reports/node_report.hpp"
+#include "detector/reports/node_report.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Any thread may call its methods.
 class FileLimits {
@@ -19,7 +19,7 @@ class FileLimits {
       : settings_(&settings),
         node_(&node),
         detectors_(settings.cluster),
-        use_([this, &node](const detect::KnownRules& known) { detectors_.set_rules(node, known); }) {
+        use_([this, &node](const KnownRules& known) { detectors_.set_rules(node, known); }) {
     reload();
   }
 
@@ -36,12 +36,12 @@ class FileLimits {
 
   const Settings* settings_;
   Node* node_;
-  detect::VariableDetectors detectors_;
-  std::function<void(const detect::KnownRules&)> use_;
+  VariableDetectors detectors_;
+  std::function<void(const KnownRules&)> use_;
   mutable std::mutex mutex_;
-  detect::NamedRules limits_;
+  NamedRules limits_;
   std::vector<VariableSpec> known_;
   std::vector<std::string> problems_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 #include "detector/node/node_service.hpp"
 #include "tallycast/aggregator.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Meters each variable for which the cluster file has a [[limit]].
 class LibraryAggregator final : public NodeService {
@@ -25,4 +25,4 @@ class LibraryAggregator final : public NodeService {
   FileLimits limits_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -1,11 +1,11 @@
 // The packaged replica of a library's cluster, through which thin clients reach the variables.
 #pragma once
 
-#include "detector/node/counts_api.hpp"
+#include "detector/api/counts_api.hpp"
 #include "detector/node/file_limits.hpp"
 #include "detector/node/node_service.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 class LibraryReplica final : public NodeService {
  public:
@@ -20,7 +20,7 @@ class LibraryReplica final : public NodeService {
   LibraryReplica& operator=(LibraryReplica&&) = delete;
   ~LibraryReplica() override { replica_.stop(Duration::zero()); }
 
-  Routes routes() override { return counts_.routes(); }
+  HttpRoutes routes() override { return counts_.routes(); }
   void start() override { replica_.start(); }
   Node& node() override { return replica_; }
   [[nodiscard]] NodeReport report() const override {
@@ -40,4 +40,4 @@ class LibraryReplica final : public NodeService {
   FileLimits limits_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

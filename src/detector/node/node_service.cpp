@@ -6,31 +6,31 @@
 #include <algorithm>
 #include <future>
 
+#include "detector/api/apply_api.hpp"
+#include "detector/api/backup_api.hpp"
+#include "detector/api/join_api.hpp"
+#include "detector/api/variables_api.hpp"
+#include "detector/api/witness_api.hpp"
 #include "detector/http/certificates.hpp"
 #include "detector/http/http_server.hpp"
-#include "detector/node/apply/apply_api.hpp"
-#include "detector/node/apply/join_api.hpp"
+#include "detector/http/shared_run.hpp"
 #include "detector/node/back_off.hpp"
-#include "detector/node/backup_api.hpp"
 #include "detector/node/library_aggregator.hpp"
 #include "detector/node/library_replica.hpp"
 #include "detector/node/reloader.hpp"
-#include "detector/node/reports/health.hpp"
-#include "detector/node/reports/monitor.hpp"
-#include "detector/node/shared_run.hpp"
 #include "detector/node/signals.hpp"
 #include "detector/node/traffic_aggregator.hpp"
 #include "detector/node/traffic_replica.hpp"
-#include "detector/node/variables_api.hpp"
 #include "detector/node/watchdog.hpp"
-#include "detector/node/witness_api.hpp"
+#include "detector/reports/health.hpp"
+#include "detector/reports/monitor.hpp"
 #include "detector/revisions/calls.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/disk/founding.hpp"
 #include "runtime/os/scheduling.hpp"
 #include "runtime/threads/replica_driver.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// How long a node's threads may take to end, when it is to start again and when it stops. An actor's wait for its
@@ -59,8 +59,8 @@ class PlainNode final : public NodeService {
   void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id); }
   Node& node() override { return *node_; }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
-  Routes routes() override {
-    return name_.role == Role::kWitness ? witness_routes(*cluster_, name_.id, *node_) : Routes{};
+  HttpRoutes routes() override {
+    return name_.role == Role::kWitness ? witness_routes(*cluster_, name_.id, *node_) : HttpRoutes{};
   }
 
  private:
@@ -101,7 +101,8 @@ class RunningNode {
         roster_(settings.cluster),
         node_(make_service(settings, roster_, revisions.follower(), name, options.replica)),
         reloader_(settings, name, roster_, revisions, *node_),
-        backups_(settings.cluster, name, *node_),
+        backups_(
+            settings.cluster, name, [this]() -> Node& { return node_->node(); }, [this] { return node_->prefixes(); }),
         server_(std::in_place, spec_->http) {
     node_->start();
     TestHooks::impair(node_->node(), options.impairment);
@@ -186,9 +187,9 @@ class RunningNode {
     return all;
   }
 
-  [[nodiscard]] Response with_standing(Json answer) const {
+  [[nodiscard]] HttpResponse with_standing(Json answer) const {
     answer.update(reloader_.standing());
-    return Response::json(answer);
+    return HttpResponse::json(answer);
   }
 
   [[nodiscard]] NodeReport report() const {
@@ -211,23 +212,24 @@ class RunningNode {
     return report;
   }
 
-  [[nodiscard]] Response probe(bool needs_ready) const {
+  [[nodiscard]] HttpResponse probe(bool needs_ready) const {
     const auto report = monitor_->latest();
     if (monitor_->is_stuck()) {
-      return Response::error(http_status::kUnavailable, "the node's thread is stuck");
+      return HttpResponse::error(http_status::kUnavailable, "the node's thread is stuck");
     }
     const NodeStatus& status = report->status;
     if (status.failed || (needs_ready && !status.ready)) {
-      return Response::error(http_status::kUnavailable, status.failed ? "the node has failed" : "not caught up yet");
+      return HttpResponse::error(http_status::kUnavailable,
+                                 status.failed ? "the node has failed" : "not caught up yet");
     }
-    return Response::json({{"ok", true}});
+    return HttpResponse::json({{"ok", true}});
   }
 
-  Response reload() {
+  HttpResponse reload() {
     try {
       reloader_.reload();
     } catch (const Error& error) {
-      return Response::error(http_status::kConflict, error.what());
+      return HttpResponse::error(http_status::kConflict, error.what());
     }
     const NodeReport now = report();
     revisions_->copy().await();
@@ -235,19 +237,19 @@ class RunningNode {
   }
 
   /// An empty list of alerts means nothing at a node that is blind.
-  [[nodiscard]] Response with_detection(Response alerts) const {
+  [[nodiscard]] HttpResponse with_detection(HttpResponse alerts) const {
     alerts.body.insert(1, fmt::format("\"detection\":{},", to_text(detection_json(*monitor_->last()))));
     return alerts;
   }
 
-  void add_apply_routes(Routes& routes) {
+  void add_apply_routes(HttpRoutes& routes) {
     routes[apply_calls::kTry] = refusing_errors([this](const Request& request) {
       const auto revision = std::make_shared<const Revision>(Revision::decode(request.body));
-      return Response::json({{"needs_restart", reloader_.try_out(revision)}});
+      return HttpResponse::json({{"needs_restart", reloader_.try_out(revision)}});
     });
     routes[apply_calls::kOwnTexts].handle = [this](const Request&) {
       const HostTexts own = reloader_.settings()->host;
-      return Response::json({{"cluster", own.cluster}, {"rules", own.rules.value_or("")}});
+      return HttpResponse::json({{"cluster", own.cluster}, {"rules", own.rules.value_or("")}});
     };
     add_revision_routes(routes, revisions_->follower(), [this] {
       if (const PrefixMap* prefixes = node_->prefixes()) {
@@ -258,8 +260,8 @@ class RunningNode {
     });
   }
 
-  Routes routes(const Settings& settings) {
-    Routes routes = node_->routes();
+  HttpRoutes routes(const Settings& settings) {
+    HttpRoutes routes = node_->routes();
     backups_.add_to(routes);
     add_apply_routes(routes);
     add_variable_routes(routes, settings, roster_, name_, node_->node());
@@ -271,9 +273,9 @@ class RunningNode {
       const auto report = monitor_->latest();
       // A read would wait for the threads that stand still.
       const bool may_read = has_token && !is_stalled(*report);
-      return Response{http_status::kOk,
-                      to_prometheus(*report, has_token, may_read ? node_->count_groups() : GroupCounts{}),
-                      "text/plain; version=0.0.4; charset=utf-8"};
+      return HttpResponse{http_status::kOk,
+                          to_prometheus(*report, has_token, may_read ? node_->count_groups() : GroupCounts{}),
+                          "text/plain; version=0.0.4; charset=utf-8"};
     };
     routes["/v1/status"].handle = [this](const Request& request) {
       request.allow_only({});
@@ -307,8 +309,8 @@ class RunningNode {
   std::jthread following_;
   BackupApi backups_;
   std::unique_ptr<Monitor> monitor_;
-  SharedRun<Response> reloads_{[this] { return reload(); }};
-  SharedRun<Response> surveys_{[this] { return Response::json(survey(Client(roster_.get()->cluster))); }};
+  SharedRun<HttpResponse> reloads_{[this] { return reload(); }};
+  SharedRun<HttpResponse> surveys_{[this] { return HttpResponse::json(survey(Client(roster_.get()->cluster))); }};
   bool has_told_of_priority_ = false;
   /// Last, because its threads use the rest.
   std::optional<HttpServer> server_;
@@ -378,4 +380,4 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
   return clean ? 0 : 1;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

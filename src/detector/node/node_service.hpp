@@ -7,11 +7,11 @@
 #include "detector/config/node_name.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/http/http.hpp"
-#include "detector/node/reports/node_report.hpp"
+#include "detector/reports/node_report.hpp"
 #include "runtime/os/test_hooks.hpp"
 #include "tallycast/replica.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 class PrefixMap;
 
@@ -21,7 +21,7 @@ class NodeService {
   virtual ~NodeService() = default;
 
   /// Calls beyond those that every node has.
-  virtual Routes routes() { return {}; }
+  virtual HttpRoutes routes() { return {}; }
   /// Joins the cluster. Nothing that a restart would meet again may fail after this.
   virtual void start() = 0;
   /// After start().
@@ -54,4 +54,4 @@ struct NodeOptions {
 /// Runs a node until SIGINT or SIGTERM, or until it fails. Returns the exit status.
 int run_node(const std::filesystem::path& cluster_file, NodeName name, const NodeOptions& options);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

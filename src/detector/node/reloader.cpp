@@ -9,7 +9,7 @@
 #include "detector/revisions/copies.hpp"
 #include "detector/revisions/node_change.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 Reloader::Reloader(const Settings& settings, NodeName name, Roster& roster, RevisionKeeper& revisions,
                    NodeService& node)
@@ -185,4 +185,4 @@ Json Reloader::standing() const {
           {"revision_generation", revisions_->latest()->id().generation}};
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include "detector/node/node_service.hpp"
 #include "detector/revisions/keeper.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Usable from any thread. `settings`, `roster`, `revisions` and `node` must outlive it.
 class Reloader {
@@ -58,4 +58,4 @@ class Reloader {
   std::vector<std::string> problems_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

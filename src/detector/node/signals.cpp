@@ -1,6 +1,6 @@
 #include "detector/node/signals.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 Signals::Signals(std::initializer_list<int> numbers) {
   ::sigemptyset(&set_);
@@ -21,4 +21,4 @@ std::optional<int> Signals::wait(Duration limit) const {
   return number > 0 ? std::optional(number) : std::nullopt;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Blocks signals for the rest of the process's life. Make it before any thread starts, so that all inherit that.
 class Signals {
@@ -21,4 +21,4 @@ class Signals {
   sigset_t set_{};
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

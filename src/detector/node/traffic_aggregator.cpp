@@ -5,7 +5,7 @@
 #include "runtime/api/common_time.hpp"
 #include "runtime/api/control_register.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
                                      std::uint16_t id)
@@ -17,7 +17,7 @@ TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& ros
                  {.serving = [this] { return has_prefixes(); },
                   .peers = {.roster = &roster, .silent_publishers = [] { return std::vector<std::uint16_t>(); }},
                   .common_time = [this] { return common_time_of(aggregator_); },
-                  .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
+                  .make_detector = [this](DetectorOptions some) { return make_detector(std::move(some)); }}) {
   detection_.detector().attach(aggregator_);
   const NodeName self{Role::kAggregator, id};
   const auto reach = [this](std::uint8_t shard) -> ControlRegister& { return register_of(aggregator_, shard); };
@@ -49,14 +49,14 @@ bool TrafficAggregator::has_prefixes() const {
   return has_any;
 }
 
-std::unique_ptr<detect::Detector> TrafficAggregator::make_detector(detect::DetectorOptions options) {
+std::unique_ptr<Detector> TrafficAggregator::make_detector(DetectorOptions options) {
   options.variable = aggregator_.index_of(kTrafficVariable);
   options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
-  return std::make_unique<detect::Detector>(std::move(options));
+  return std::make_unique<Detector>(std::move(options));
 }
 
-Routes TrafficAggregator::routes() {
-  Routes routes;
+HttpRoutes TrafficAggregator::routes() {
+  HttpRoutes routes;
   detection_.add_to(routes);
   add_prefix_routes(routes, prefixes_);
   return routes;
@@ -82,4 +82,4 @@ void TrafficAggregator::reload(const Settings& next, Fit fit) {
 
 void TrafficAggregator::try_out(const Settings& next) const { std::ignore = HostRules::load(next); }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -3,13 +3,13 @@
 
 #include <mutex>
 
+#include "detector/api/prefix_api.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/node_service.hpp"
-#include "detector/node/prefix_api.hpp"
 #include "detector/revisions/follower.hpp"
 #include "tallycast/aggregator.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 class TrafficAggregator final : public NodeService {
  public:
@@ -21,7 +21,7 @@ class TrafficAggregator final : public NodeService {
   TrafficAggregator& operator=(TrafficAggregator&&) = delete;
   ~TrafficAggregator() override;
 
-  Routes routes() override;
+  HttpRoutes routes() override;
   Node& node() override { return aggregator_; }
   [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
   void start() override;
@@ -30,7 +30,7 @@ class TrafficAggregator final : public NodeService {
   void try_out(const Settings& next) const override;
 
  private:
-  std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
+  std::unique_ptr<Detector> make_detector(DetectorOptions options);
   [[nodiscard]] bool has_prefixes() const;
   void use(const PrefixMap::Table& table);
 
@@ -43,4 +43,4 @@ class TrafficAggregator final : public NodeService {
   std::mutex changing_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,19 +5,19 @@
 #include <algorithm>
 #include <set>
 
+#include "detector/api/apply_api.hpp"
+#include "detector/api/survey_api.hpp"
+#include "detector/api/variables_api.hpp"
 #include "detector/attacks/history_api.hpp"
 #include "detector/config/log.hpp"
-#include "detector/node/apply/apply_api.hpp"
-#include "detector/node/page.hpp"
-#include "detector/node/survey_api.hpp"
-#include "detector/node/variables_api.hpp"
+#include "detector/page/page.hpp"
 #include "protocol/wire/layout.hpp"
 #include "runtime/api/catalog.hpp"
 #include "runtime/api/common_time.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/signal_adder.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 /// `init --topics` counts only the topics of the listed prefixes, and gives the spare keys further ones.
@@ -79,7 +79,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, R
                   .serving = [this] { return is_serving(); },
                   .peers = peers(),
                   .common_time = sample_host().common_time,
-                  .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
+                  .make_detector = [this](DetectorOptions some) { return make_detector(std::move(some)); }}),
       counts_(
           replica_, settings.cluster, [this] { return table_for_clients(); },
           std::bind_front(&Inputs::count_published, &inputs_)),
@@ -107,19 +107,17 @@ TrafficReplica::~TrafficReplica() {
   prefixes_.stop();
 }
 
-std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::DetectorOptions options) {
+std::unique_ptr<Detector> TrafficReplica::make_detector(DetectorOptions options) {
   grow_here(replica_, kTrafficVariable, prefixes_.table()->keys());
   traffic_.set_limits(options.rules.limits());
   options.variable = traffic_.index();
-  options.on_proof = options.on_alert = [this](const detect::Alert& alert) { on_alert(alert); };
-  options.on_present = [this](const RateReport& report, const detect::RuleTable&, Time) {
-    policing_.on_present(report);
-  };
+  options.on_proof = options.on_alert = [this](const Alert& alert) { on_alert(alert); };
+  options.on_present = [this](const RateReport& report, const RuleTable&, Time) { policing_.on_present(report); };
   options.meters = settings_->cluster.aggregators.empty();
-  return std::make_unique<detect::Detector>(std::move(options));
+  return std::make_unique<Detector>(std::move(options));
 }
 
-void TrafficReplica::on_alert(const detect::Alert& alert) {
+void TrafficReplica::on_alert(const Alert& alert) {
   pusher_.on_alert(alert);
   // A tracker outlives its replica's time as an actor, and must still see its alerts end.
   if (tracker_ && (is_actor_ || !alert.active())) {
@@ -198,11 +196,11 @@ bool TrafficReplica::is_serving() const {
   return has_prefixes && replica_.caught_up_in_any_shard();
 }
 
-std::shared_ptr<const ingest::PrefixTable> TrafficReplica::table_for_clients() const {
+std::shared_ptr<const PrefixTable> TrafficReplica::table_for_clients() const {
   return replica_.caught_up_in_any_shard() ? prefixes_.table() : throw not_caught_up();
 }
 
-Peers TrafficReplica::peers() const {
+HttpPeers TrafficReplica::peers() const {
   return {.roster = roster_,
           .silent_publishers = [this] { return replica_.freshness().silent_publishers; },
           .self = {Role::kReplica, id_}};
@@ -213,7 +211,7 @@ SampleHost TrafficReplica::sample_host() const {
           [this](std::uint16_t id) { return inputs_.may_have_input(id); }};
 }
 
-act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
+ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
   const RulesFile& rules = configuration.rules;
   // Actors with the same applied rules may still have other paths.
   const std::string digest =
@@ -227,7 +225,7 @@ act::ActionSettings TrafficReplica::action_settings(const Configuration& configu
           [id = id_](const std::string& line) { log({Role::kReplica, id}, line); }};
 }
 
-std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
+std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(Actions& actions) const {
   const auto active_alerts = [this](std::size_t most) { return detection_.detector().active_alerts(most); };
   return std::make_unique<AttackTracker>(
       AttackTracker::Host{[this] { return detection_.configuration(); }, active_alerts, sample_host(),
@@ -242,8 +240,8 @@ void TrafficReplica::activate() {
   history_ = std::make_unique<HistoryKeeper>(
       id_, peers(), [this] { return detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster); },
       settings_->cluster.replicas[id_].data_dir);
-  actions_ = std::make_unique<act::Actions>(replica_, id_, action_settings(*detection_.configuration()),
-                                            call_to_actors(peers()));
+  actions_ =
+      std::make_unique<Actions>(replica_, id_, action_settings(*detection_.configuration()), call_to_actors(peers()));
   follow_actors();
   active_ = true;
 }
@@ -264,8 +262,7 @@ void TrafficReplica::follow_actors() {
     is_actor_ = is_actor;
     if (is_actor) {
       detection_.detector().catch_up();
-      std::ranges::for_each(detection_.detector().active_alerts(),
-                            [this](const detect::Alert& alert) { on_alert(alert); });
+      std::ranges::for_each(detection_.detector().active_alerts(), [this](const Alert& alert) { on_alert(alert); });
     }
   });
 }
@@ -366,8 +363,8 @@ GroupCounts TrafficReplica::count_groups() {
   return is_actor_ ? groups_.count(detection_.configuration()) : GroupCounts{};
 }
 
-Routes TrafficReplica::routes() {
-  Routes routes = page_routes();
+HttpRoutes TrafficReplica::routes() {
+  HttpRoutes routes = page_routes();
   detection_.add_to(routes);
   add_prefix_routes(routes, prefixes_);
   const auto rules = [this] { return *detection_.configuration()->rules.text; };
@@ -385,7 +382,7 @@ Routes TrafficReplica::routes() {
     if (!active_) {
       throw HttpError(http_status::kUnavailable, "it is starting");
     }
-    return Keeper{history_.get(), detection_.configuration(), is_actor_ && actions_->is_in_touch()};
+    return HistoryHost{history_.get(), detection_.configuration(), is_actor_ && actions_->is_in_touch()};
   });
   add_actor_routes(routes, [this] {
     if (!active_ || !is_actor_) {
@@ -396,4 +393,4 @@ Routes TrafficReplica::routes() {
   return routes;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,18 +7,18 @@
 #include <string>
 
 #include "detector/actor/actions.hpp"
+#include "detector/api/counts_api.hpp"
+#include "detector/api/prefix_api.hpp"
 #include "detector/config/host_rules.hpp"
-#include "detector/node/counts_api.hpp"
+#include "detector/drops/policing.hpp"
+#include "detector/intake/inputs.hpp"
 #include "detector/node/detection.hpp"
-#include "detector/node/exporter_owners.hpp"
-#include "detector/node/group_traffic.hpp"
-#include "detector/node/inputs.hpp"
 #include "detector/node/node_service.hpp"
-#include "detector/node/policing.hpp"
-#include "detector/node/prefix_api.hpp"
+#include "detector/owners/exporter_owners.hpp"
+#include "detector/reports/group_traffic.hpp"
 #include "detector/revisions/follower.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 class TrafficReplica final : public NodeService {
  public:
@@ -32,7 +32,7 @@ class TrafficReplica final : public NodeService {
   ~TrafficReplica() override;
 
   [[nodiscard]] NodeReport report() const override;
-  Routes routes() override;
+  HttpRoutes routes() override;
   GroupCounts count_groups() override;
   Node& node() override { return replica_; }
   [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
@@ -47,23 +47,23 @@ class TrafficReplica final : public NodeService {
   TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions, std::uint16_t id,
                  const ReplicaOptions& options, HostRules host_rules);
 
-  std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
-  void on_alert(const detect::Alert& alert);
+  std::unique_ptr<Detector> make_detector(DetectorOptions options);
+  void on_alert(const Alert& alert);
   /// Counts, flags and acts by it from now on, and publishes in the shards whose keys it has confirmed.
   void use(Configuration next);
   /// Has the actor go by the latest configuration, as far as it may yet.
   /// Until it has the witnesses' prefixes, its lists may lack the floods at added ones.
   [[nodiscard]] bool is_serving() const;
-  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
+  [[nodiscard]] std::shared_ptr<const PrefixTable> table_for_clients() const;
   void report_keys(NodeStatus& status) const;
   /// Starts acting, which relies on what the keys mean.
   void activate();
-  [[nodiscard]] Peers peers() const;
+  [[nodiscard]] HttpPeers peers() const;
   [[nodiscard]] SampleHost sample_host() const;
-  [[nodiscard]] act::ActionSettings action_settings(const Configuration& configuration) const;
+  [[nodiscard]] ActionSettings action_settings(const Configuration& configuration) const;
   /// Studies alerts from now on if the rules make this replica an actor, and otherwise no longer.
   void follow_actors();
-  [[nodiscard]] std::unique_ptr<AttackTracker> make_tracker(act::Actions& actions) const;
+  [[nodiscard]] std::unique_ptr<AttackTracker> make_tracker(Actions& actions) const;
 
   const Settings* settings_;
   const Roster* roster_;
@@ -82,7 +82,7 @@ class TrafficReplica final : public NodeService {
   GroupTraffic groups_{traffic_};
   /// Both are set before `active_`.
   std::unique_ptr<HistoryKeeper> history_;
-  std::unique_ptr<act::Actions> actions_;
+  std::unique_ptr<Actions> actions_;
   /// Set before `is_actor_` first is, and then kept.
   std::unique_ptr<AttackTracker> tracker_;
   std::atomic<bool> is_actor_ = false;
@@ -97,4 +97,4 @@ class TrafficReplica final : public NodeService {
   std::string other_paths_;
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

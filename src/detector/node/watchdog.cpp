@@ -11,7 +11,7 @@
 
 #include "runtime/os/thread.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 std::jthread start_watchdog(Duration limit, std::function<void()> give_up) {
   return start_thread([limit, give_up = std::move(give_up)](const std::stop_token& stop) {
@@ -36,4 +36,4 @@ void run_again() {
   ::_exit(1);
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 
 #include "tallycast/types.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Calls `give_up` unless the thread is stopped within `limit`.
 [[nodiscard]] std::jthread start_watchdog(Duration limit, std::function<void()> give_up);
@@ -14,4 +14,4 @@ namespace tallycast::service {
 /// Replaces this process with a new run of its command, or else exits with 1.
 [[noreturn]] void run_again();
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 #include <system_error>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using ErrorText = std::array<char, PCAP_ERRBUF_SIZE>;
@@ -65,7 +65,7 @@ Capture Capture::of_file(const std::filesystem::path& file) {
   return {std::move(handle), file.string()};
 }
 
-std::optional<Frame> Capture::next() {
+std::optional<CapturedFrame> Capture::next() {
   if (!error_.empty()) {
     return std::nullopt;
   }
@@ -73,7 +73,7 @@ std::optional<Frame> Capture::next() {
   const std::uint8_t* data = nullptr;
   const int status = pcap_next_ex(handle_.get(), &header, &data);
   if (status == 1) {
-    return Frame{timestamp_of(header->ts), parse_packet(link_, Bytes(data, header->caplen), header->len)};
+    return CapturedFrame{timestamp_of(header->ts), parse_packet(link_, Bytes(data, header->caplen), header->len)};
   }
   if (status == PCAP_ERROR) {
     error_ = pcap_geterr(handle_.get());
@@ -81,4 +81,4 @@ std::optional<Frame> Capture::next() {
   return std::nullopt;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

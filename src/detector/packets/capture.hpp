@@ -11,9 +11,9 @@
 #include "detector/packets/packet.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
-struct Frame {
+struct CapturedFrame {
   /// The recorded time, since 1970. It wraps in 2106.
   Duration timestamp{};
   Packet packet;
@@ -25,7 +25,7 @@ class Capture {
   static Capture of_file(const std::filesystem::path& file);
 
   /// The frame lasts until the next call. Empty at the end of the file, and after an error.
-  std::optional<Frame> next();
+  std::optional<CapturedFrame> next();
   /// Why reading has stopped for good, or empty.
   [[nodiscard]] const std::string& error() const { return error_; }
 
@@ -38,4 +38,4 @@ class Capture {
   std::string error_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

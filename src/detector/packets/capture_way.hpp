@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 enum class CaptureWay : std::uint8_t {
   /// A program at tc's hook, or in XDP if the interface has a program there already. Rings where neither can be had.
@@ -20,4 +20,4 @@ enum class CaptureWay : std::uint8_t {
 /// As the cluster file spells them, in that order.
 inline constexpr std::array<std::string_view, 3> kCaptureWayNames{"auto", "xdp", "ring"};
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include "detector/packets/frame_ring.hpp"
 #include "detector/packets/record_buffers.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 ChosenTap::ChosenTap(const TappedPort& port, Tunnel tunnel, CaptureWay way) : index_(port.index()) {
   remove_dead_xdp_programs(index_);
@@ -46,4 +46,4 @@ bool ChosenTap::is_outdated() const {
   return (buffers_ != nullptr && !buffers_->is_attached()) || (awaits_xdp_ && !has_xdp_program(index_));
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

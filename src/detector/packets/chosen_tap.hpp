@@ -9,7 +9,7 @@
 #include "detector/packets/kernel_hook.hpp"
 #include "detector/packets/tap.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 class RecordBuffers;
 
@@ -48,4 +48,4 @@ class ChosenTap {
   std::string why_no_drops_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 struct DropRule {
   /// The caller's name for it, under which its drops are counted. Several rules may share one.
@@ -42,4 +42,4 @@ struct DropTable {
 /// IP bytes and packets, by DropRule::id.
 using DropCounts = std::map<std::uint32_t, Counts>;
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

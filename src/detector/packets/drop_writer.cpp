@@ -6,7 +6,7 @@
 #include <span>
 #include <tuple>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 static_assert(DropTable::kMostRules == kernel::kMostRules);
@@ -169,4 +169,4 @@ std::size_t write_drop_table(const DropTable& table, kernel::Table& to) {
   return table.rules.size() - enough;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -6,9 +6,9 @@
 #include "detector/kernel/layout.hpp"
 #include "detector/packets/drop_table.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Returns how many of the last rules it has left out for lack of room.
 std::size_t write_drop_table(const DropTable& table, kernel::Table& to);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -15,7 +15,7 @@
 #include <tuple>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// About 160,000 frames.
@@ -201,17 +201,17 @@ void FrameRings::end_pass() const {
 
 void FrameRings::read_slot(const Ring& ring, Arrival& arrival) {
   const Bytes bytes(slot_of(ring), slot_bytes_);
-  const auto header = load<tpacket2_hdr>(bytes, 0);
+  const auto header = load_big_endian<tpacket2_hdr>(bytes, 0);
   held_ = bytes.subspan(header.tp_mac, header.tp_snaplen);
   const Bytes frame = (header.tp_status & TP_STATUS_COPY) != 0 ? take_copy(ring).value_or(*held_) : *held_;
   const std::uint32_t skipped =
       is_ethernet_ ? 0 : std::min<std::uint32_t>(header.tp_net - header.tp_mac, header.tp_snaplen);
-  arrival = {
-      .timestamp = std::chrono::seconds(header.tp_sec) + Duration(header.tp_nsec),
-      .frame = frame.subspan(skipped),
-      .wire_bytes = header.tp_len - skipped,
-      .link = is_ethernet_ ? Link::kEthernet : bare_link(ntohs(load<sockaddr_ll>(bytes, sizeof header).sll_protocol)),
-      .merger = load<Offload>(bytes, header.tp_mac - sizeof(Offload)).merger()};
+  arrival = {.timestamp = std::chrono::seconds(header.tp_sec) + Duration(header.tp_nsec),
+             .frame = frame.subspan(skipped),
+             .wire_bytes = header.tp_len - skipped,
+             .link = is_ethernet_ ? Link::kEthernet
+                                  : bare_link(ntohs(load_big_endian<sockaddr_ll>(bytes, sizeof header).sll_protocol)),
+             .merger = load_big_endian<Offload>(bytes, header.tp_mac - sizeof(Offload)).merger()};
 }
 
 // The kernel queues the copies in the order of their slots.
@@ -250,4 +250,4 @@ std::vector<int> FrameRings::descriptors() const {
   return sockets;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 
 #include "detector/packets/tap.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// An interface with several queues has several rings, so that its CPUs do not wait for each other. A ring that is
 /// full spills into the others. A frame whose IP headers may be longer than a slot is also copied beside its ring.
@@ -60,4 +60,4 @@ class FrameRings final : public Tap {
   std::vector<std::uint8_t> copy_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

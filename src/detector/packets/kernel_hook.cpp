@@ -16,7 +16,7 @@
 #include "detector/kernel/object.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr const char* kXdpProgram = "tallycast_xdp";
@@ -271,4 +271,4 @@ void remove_dead_xdp_programs(std::uint32_t index) {
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 enum class Hook : std::uint8_t {
   kXdp,
@@ -51,4 +51,4 @@ bool has_xdp_program(std::uint32_t index);
 /// Removes those of replicas that were killed, if this process may.
 void remove_dead_xdp_programs(std::uint32_t index);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -6,7 +6,7 @@
 #include <array>
 #include <bit>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr Packet kNotIp{.kind = Packet::Kind::kNotIp};
@@ -363,4 +363,4 @@ std::optional<Packet> inside(Tunnel tunnel, const Packet& outer) {
   return packet;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -10,7 +10,7 @@
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// What a frame begins with.
 enum class Link : std::uint8_t { kEthernet, kRawIp, kMpls, kLinuxCooked, kLinuxCooked2, kBsdLoopback };
@@ -116,4 +116,4 @@ Tunnel tunnel_of(Bytes ip);
 /// because the first one counts for the whole of the packet inside.
 std::optional<Packet> inside(Tunnel tunnel, const Packet& outer);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

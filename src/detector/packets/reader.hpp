@@ -6,12 +6,12 @@
 
 #include "detector/packets/bytes.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Reads big-endian fields. Past the end it gives zeros and empty spans, and stays failed.
-class Reader {
+class FieldReader {
  public:
-  explicit Reader(Bytes bytes) : rest_(bytes) {}
+  explicit FieldReader(Bytes bytes) : rest_(bytes) {}
 
   [[nodiscard]] bool ok() const { return ok_; }
   [[nodiscard]] Bytes rest() const { return rest_; }
@@ -55,4 +55,4 @@ class Reader {
   bool ok_ = true;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 
 #include "detector/packets/drop_writer.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr const char* kNoMemory = "the kernel refuses memory for its program";
@@ -180,7 +180,7 @@ bool RecordBuffers::next(Arrival& arrival) {
     return false;
   }
   __builtin_prefetch(&run_[std::min(kReadAheadBytes, run_.size() - 1)]);
-  const auto record = load<kernel::Record>(run_, 0);
+  const auto record = load_big_endian<kernel::Record>(run_, 0);
   arrival.frame = held_ = run_.subspan(sizeof record, record.captured_bytes);
   run_ = run_.subspan(kernel::size_of_record(record.captured_bytes));
   const bool is_wall = (record.flags & kernel::kOfWallClock) != 0;
@@ -222,4 +222,4 @@ std::size_t RecordBuffers::drop(const DropTable& table) {
   return left_out;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

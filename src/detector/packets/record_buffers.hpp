@@ -13,7 +13,7 @@
 
 struct ring_buffer;
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 class RecordBuffers final : public Tap {
  public:
@@ -89,4 +89,4 @@ class RecordBuffers final : public Tap {
   std::unique_ptr<KernelHook> hook_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr double kSamplesPerSecond = 25'000;
@@ -56,15 +56,15 @@ void write_bare_header(const Packet& packet, Sample& sample) {
 }  // namespace
 
 // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the seed is not fixed.
-Sampler::Sampler() : random_(std::random_device()()) { staged_.reserve(kMostStaged); }
+PacketSampler::PacketSampler() : random_(std::random_device()()) { staged_.reserve(kMostStaged); }
 
 // A flood may be one record among a million small ones, so a flow has the chances of all its packets.
-Sample* Sampler::offer_flow(const Packet& packet, std::uint32_t rate) {
+Sample* PacketSampler::offer_flow(const Packet& packet, std::uint32_t rate) {
   const std::uint64_t stride = std::max<std::uint64_t>(stride_ / packet.counts(1).packets, 1);
   return random_() % stride == 0 ? take(packet, rate, stride) : nullptr;
 }
 
-Sample* Sampler::take(const Packet& packet, std::uint32_t rate, std::uint64_t stride) {
+Sample* PacketSampler::take(const Packet& packet, std::uint32_t rate, std::uint64_t stride) {
   const std::uint64_t packets = packet.counts(rate).packets;
   offered_ += stride_;
   taken_ = 1 + (packets > 1 ? taken_ : std::max(taken_, kMostSaved));
@@ -90,11 +90,11 @@ Sample* Sampler::take(const Packet& packet, std::uint32_t rate, std::uint64_t st
 }
 
 // Gaps with no memory, so that neither a pattern in the traffic nor a new draw at a tick's end biases the sample.
-void Sampler::draw_skip() {
+void PacketSampler::draw_skip() {
   skip_ = stride_ == 1 ? 1 : 1 + std::geometric_distribution<std::uint64_t>(1 / static_cast<double>(stride_))(random_);
 }
 
-void Sampler::keep_longer(const Sample& sample) {
+void PacketSampler::keep_longer(const Sample& sample) {
   if (random_() % kThinning == 0) {
     older_.emplace_back(sample).packets *= kThinning;
     if (older_.size() > kKept) {
@@ -103,7 +103,7 @@ void Sampler::keep_longer(const Sample& sample) {
   }
 }
 
-void Sampler::end_tick(Time began, Time ended) {
+void PacketSampler::end_tick(Time began, Time ended) {
   if (began - stride_chosen_ >= kStrideLasts) {
     const double wanted =
         std::chrono::duration<double>(began - std::exchange(stride_chosen_, began)).count() * kSamplesPerSecond;
@@ -134,7 +134,7 @@ void Sampler::end_tick(Time began, Time ended) {
   }
 }
 
-Sampler::Range Sampler::visit(Time after, const std::function<void(const Sample&)>& visitor) const {
+PacketSampler::Range PacketSampler::visit(Time after, const std::function<void(const Sample&)>& visitor) const {
   const std::scoped_lock lock(mutex_);
   const Range range{range_.after, range_.until, behind_};
   for (const std::deque<Sample>* const samples : {&kept_, &older_}) {
@@ -145,4 +145,4 @@ Sampler::Range Sampler::visit(Time after, const std::function<void(const Sample&
   return range;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

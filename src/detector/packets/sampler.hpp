@@ -17,7 +17,7 @@
 #include "detector/packets/traffic_match.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 struct Sample {
   /// The packet passed between these two times. If that is in doubt, the first is zero.
@@ -48,9 +48,9 @@ struct Sample {
 
 /// Takes every packet while there are few, and about 25,000 a second at random when there are more. One thread feeds
 /// it, and never waits for the threads that read it.
-class Sampler {
+class PacketSampler {
  public:
-  Sampler();
+  PacketSampler();
 
   /// The sample, if this packet is taken. It lasts until end_tick(), and the caller sets its key.
   Sample* offer(const Packet& packet, std::uint32_t rate) {
@@ -109,4 +109,4 @@ class Sampler {
   std::atomic<bool> behind_ = false;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

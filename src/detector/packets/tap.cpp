@@ -14,7 +14,7 @@
 
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 TappedPort::TappedPort(std::string name, std::uint32_t index)
     : name_(std::move(name)), index_(index), socket_(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)) {
@@ -66,4 +66,4 @@ void Tap::look_for_cut(const Packet& packet) {
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

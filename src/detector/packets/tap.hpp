@@ -10,7 +10,7 @@
 #include "detector/packets/packet.hpp"
 #include "runtime/os/descriptor.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Keeps an interface promiscuous, and receives nothing itself.
 class TappedPort {
@@ -106,4 +106,4 @@ class Tap {
   void look_for_cut(const Packet& packet);
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 bool has_ports(std::uint8_t protocol) { return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP; }
@@ -86,4 +86,4 @@ KindFit TrafficMatch::fit(const MatchedFields& packet) const {
                    only_seems ? KindFit::kSeeming : KindFit::kSure});
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 
 #include "detector/packets/packet.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// From what was captured, or else as its exporter gave them. A port that is not known is zero.
 struct MatchedFields {
@@ -59,4 +59,4 @@ struct TrafficMatch {
   friend bool operator==(const TrafficMatch&, const TrafficMatch&) = default;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 
 #include "detector/police/key_terms.hpp"
 
-namespace tallycast::police {
+namespace tallycast::detector {
 namespace {
 
 constexpr unsigned kPassBits = 24;
@@ -14,11 +14,11 @@ std::uint64_t ms_of(Time time) { return time.time_since_epoch() / std::chrono::m
 
 }  // namespace
 
-KeyGate::KeyGate(const std::vector<detect::GroupRule>& sums) : slots_(kMaxKeys + sums.size(), Touch::kLater) {
-  std::ranges::for_each(sums, [this](const detect::GroupRule& sum) { sums_.add(sum.keys); });
+KeyGate::KeyGate(const std::vector<GroupRule>& sums) : slots_(kMaxKeys + sums.size(), Touch::kLater) {
+  std::ranges::for_each(sums, [this](const GroupRule& sum) { sums_.add(sum.keys); });
 }
 
-void KeyGate::take(const RateReport& report, const detect::RuleTable& rules, Time now) {
+void KeyGate::take(const RateReport& report, const RuleTable& rules, Time now) {
   const auto find = [&](const PresentRate& one) { return terms_of(one, rules); };
   if (const std::pair current(rules.general(), rules.plan().digest()); std::exchange(rules_, current) != current) {
     shares_.restate(find);
@@ -68,4 +68,4 @@ bool KeyGate::draw(Key key) const noexcept {
   return static_cast<double>(dice >> 11U) * 0x1p-53 < pass(key, now);
 }
 
-}  // namespace tallycast::police
+}  // namespace tallycast::detector

@@ -11,15 +11,15 @@
 #include "protocol/base/pages.hpp"
 #include "protocol/fast/signal/sum_groups.hpp"
 
-namespace tallycast::police {
+namespace tallycast::detector {
 
 class KeyGate {
  public:
   /// It polices no other sums than these, by their positions in the rules.
-  explicit KeyGate(const std::vector<detect::GroupRule>& sums = {});
+  explicit KeyGate(const std::vector<GroupRule>& sums = {});
 
   /// For one thread at a time. The report has present rates.
-  void take(const RateReport& report, const detect::RuleTable& rules, Time now);
+  void take(const RateReport& report, const RuleTable& rules, Time now);
 
   /// For any thread. It reads the clock only for a key that is policed.
   [[nodiscard]] bool admits(Key key) const noexcept { return !is_used_.load(std::memory_order_relaxed) || draw(key); }
@@ -41,4 +41,4 @@ class KeyGate {
   Time next_expiry_;
 };
 
-}  // namespace tallycast::police
+}  // namespace tallycast::detector

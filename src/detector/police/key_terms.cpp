@@ -3,15 +3,13 @@
 #include <algorithm>
 #include <tuple>
 
-namespace tallycast::police {
+namespace tallycast::detector {
 namespace {
-
-using detect::GroupRule;
 
 auto breadth_of(const GroupRule* sum) { return std::make_tuple(sum->keys.size(), std::cref(sum->rule.name)); }
 
 /// Those of the policed sums that hold all of the keys, and are broader than `than`.
-std::vector<Subject> sums_with(std::span<const Key> keys, const GroupRule* than, const detect::RuleTable& rules) {
+std::vector<Subject> sums_with(std::span<const Key> keys, const GroupRule* than, const RuleTable& rules) {
   std::vector<const GroupRule*> sums;
   for (const GroupRule& sum : rules.rules().sums) {
     if (sum.rule.polices && (than == nullptr || breadth_of(&sum) > breadth_of(than)) &&
@@ -27,12 +25,10 @@ std::vector<Subject> sums_with(std::span<const Key> keys, const GroupRule* than,
 
 }  // namespace
 
-std::vector<Subject> sums_around(Key key, const detect::RuleTable& rules) {
-  return sums_with({&key, 1}, nullptr, rules);
-}
+std::vector<Subject> sums_around(Key key, const RuleTable& rules) { return sums_with({&key, 1}, nullptr, rules); }
 
-std::optional<Shares::Terms> terms_of(const PresentRate& present, const detect::RuleTable& rules) {
-  const detect::Rule& rule = rules.rule(present.subject);
+std::optional<Shares::Terms> terms_of(const PresentRate& present, const RuleTable& rules) {
+  const Rule& rule = rules.rule(present.subject);
   if (present.target || !rule.polices || rules.name_of(present.subject) != present.name) {
     return std::nullopt;
   }
@@ -43,4 +39,4 @@ std::optional<Shares::Terms> terms_of(const PresentRate& present, const detect::
   return Shares::Terms{rule.limit, sums_with(sum.keys, &sum, rules), true};
 }
 
-}  // namespace tallycast::police
+}  // namespace tallycast::detector

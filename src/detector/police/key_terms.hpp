@@ -7,11 +7,11 @@
 #include "detector/alerts/rule_table.hpp"
 #include "detector/police/shares.hpp"
 
-namespace tallycast::police {
+namespace tallycast::detector {
 
 /// The policed sums that hold the key, smallest first.
-std::vector<Subject> sums_around(Key key, const detect::RuleTable& rules);
+std::vector<Subject> sums_around(Key key, const RuleTable& rules);
 /// Empty unless its rule polices, and the meter means the same by it.
-std::optional<Shares::Terms> terms_of(const PresentRate& present, const detect::RuleTable& rules);
+std::optional<Shares::Terms> terms_of(const PresentRate& present, const RuleTable& rules);
 
-}  // namespace tallycast::police
+}  // namespace tallycast::detector

@@ -7,16 +7,16 @@
 namespace tallycast {
 namespace {
 
-detect::Rule rule_with(const std::string& name, const RateLimit& limit) {
+detector::Rule rule_with(const std::string& name, const RateLimit& limit) {
   return {.name = name, .limit = limit.rate, .window = limit.window, .polices = limit.polices};
 }
 
-detect::Rules rules_for(const RateQuery& query) {
-  detect::Rules rules{
+detector::Rules rules_for(const RateQuery& query) {
+  detector::Rules rules{
       .fallback = rule_with("default", query.limit), .min_samples = query.min_samples, .names = query.names};
   for (const auto& [from, to] : {std::pair(&query.each, &rules.each), {&query.sums, &rules.sums}}) {
     std::ranges::transform(*from, std::back_inserter(*to), [](const RateGroup& group) {
-      return detect::GroupRule{rule_with(group.name, group.limit), group.keys};
+      return detector::GroupRule{rule_with(group.name, group.limit), group.keys};
     });
   }
   return rules;
@@ -28,8 +28,8 @@ detect::Rules rules_for(const RateQuery& query) {
 struct Policer::State {
   explicit State(const RateQuery& query) : rules(rules_for(query), query.limit.window), gate(rules.rules().sums) {}
 
-  detect::RuleTable rules;
-  police::KeyGate gate;
+  detector::RuleTable rules;
+  detector::KeyGate gate;
 };
 
 Policer::Policer(const Cluster& cluster, Replica& replica, std::string_view variable, const RateQuery& query)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace tallycast::police {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -171,4 +171,4 @@ void Shares::each(Time now, absl::FunctionRef<void(const Share&, double pass)> v
   }
 }
 
-}  // namespace tallycast::police
+}  // namespace tallycast::detector

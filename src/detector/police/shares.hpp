@@ -12,7 +12,7 @@
 
 #include "tallycast/rates.hpp"
 
-namespace tallycast::police {
+namespace tallycast::detector {
 
 /// Nothing is dropped on a reading that is older than this.
 inline constexpr Duration kReadingLasts = std::chrono::milliseconds(400);
@@ -103,4 +103,4 @@ class Shares {
   absl::flat_hash_map<Subject, absl::flat_hash_set<Subject>> narrower_;
 };
 
-}  // namespace tallycast::police
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include <set>
 #include <tuple>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::hours;
@@ -96,4 +96,4 @@ std::string ActionConfig::script_trouble() const {
   return can_run ? "" : fmt::format("the script {} is missing or not executable", script.path.string());
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

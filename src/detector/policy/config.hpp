@@ -12,7 +12,7 @@
 #include "detector/policy/response.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 inline constexpr std::size_t kMaxActors = 4;
 inline constexpr unsigned kMostAnnouncements = 1000;
@@ -79,4 +79,4 @@ struct ActionConfig {
   [[nodiscard]] std::string script_trouble() const;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

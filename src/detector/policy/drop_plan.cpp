@@ -9,12 +9,8 @@
 #include "detector/policy/prefix_search.hpp"
 #include "protocol/fast/signal/target.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
-using ingest::TrafficMatch;
-using police::Shares;
 
 bool includes_kind(const TrafficMatch& wider, const TrafficMatch& other) {
   const auto holds = [](const auto& field, const auto& others) { return !field || field == others; };
@@ -27,7 +23,7 @@ bool includes_kind(const TrafficMatch& wider, const TrafficMatch& other) {
 }
 
 /// Limits for hosts are served before those for prefixes, and a kind before any that includes it.
-auto order_of(const TargetRule* rule) {
+auto order_of(const TargetPolicy* rule) {
   const TrafficMatch& match = rule->match;
   const std::array is_open{!match.protocol, !match.tcp_flags, !match.fragment, match.source_ports.empty(),
                            match.destination_ports.empty()};
@@ -36,13 +32,13 @@ auto order_of(const TargetRule* rule) {
 }
 
 /// The longest tracked prefix that holds it or is it.
-std::optional<Prefix> tracked_holding(const Prefix& prefix, const ingest::PrefixTable& table) {
+std::optional<Prefix> tracked_holding(const Prefix& prefix, const PrefixTable& table) {
   const std::optional<Key> key = table.find(prefix);
   return key && !table.retired(*key) ? prefix : tracked_around(prefix, table);
 }
 
 /// The widest tracked prefixes that lie in it, among which it may be itself.
-std::vector<Prefix> tracked_parts(const Prefix& prefix, const ingest::PrefixTable& table, bool may_be_whole) {
+std::vector<Prefix> tracked_parts(const Prefix& prefix, const PrefixTable& table, bool may_be_whole) {
   std::vector<Prefix> parts;
   for (const Key key : table.keys_within(prefix)) {
     const Prefix part = table.prefix_of(key).value_or(prefix);
@@ -75,7 +71,7 @@ std::string why_spared(const Prefix& prefix, const DropPlanner& planner) {
   return exempt != nullptr ? fmt::format("{} is exempt", exempt->to_string()) : "";
 }
 
-void cover(DropPlan& plan, ingest::DropRule rule, const DropPlanner& planner) {
+void cover(DropPlan& plan, DropRule rule, const DropPlanner& planner) {
   const std::set<Prefix>& allow = planner.policy->allow;
   if (longest_around(allow, rule.to) != nullptr) {
     return;
@@ -97,7 +93,7 @@ void follow_groups(DropPlan& plan, const Prefix& prefix, const Policy& policy) {
   const auto group_of = [&](const Prefix& part) { return policy.groups.deciding(Group::Setting::kResponse, part); };
   for (const auto& [part, group] : uniform_parts(policy.groups.index(Group::Setting::kResponse), prefix, group_of)) {
     // Such a part counts for another limit, or for none.
-    if (std::ranges::any_of(plan.rules, [&inner = part](const ingest::DropRule& rule) {
+    if (std::ranges::any_of(plan.rules, [&inner = part](const DropRule& rule) {
           return std::ranges::any_of(rule.except, [&](const Prefix& hole) { return hole.contains(inner); });
         })) {
       continue;
@@ -112,9 +108,9 @@ void follow_groups(DropPlan& plan, const Prefix& prefix, const Policy& policy) {
 
 std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner& planner) {
   const Policy& policy = *planner.policy;
-  const Prefix prefix = ingest::prefix_of(target);
-  std::vector<const TargetRule*> limits = policy.targets.applying_to(prefix);
-  const TargetRule* const rule = policy.targets.find(target.limit);
+  const Prefix prefix = prefix_of(target);
+  std::vector<const TargetPolicy*> limits = policy.targets.applying_to(prefix);
+  const TargetPolicy* const rule = policy.targets.find(target.limit);
   const std::optional<Prefix> tracked = tracked_holding(prefix, *planner.table);
   if (std::ranges::count(limits, rule) == 0 || !tracked || !(rule->names_police || policy.polices(prefix)) ||
       policy.targets.target_of(*rule, prefix, *tracked) != prefix) {
@@ -122,19 +118,19 @@ std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner&
   }
   Shares::Terms terms{.limit = rule->rule.limit, .may_be_wider = policy.targets.policing() > 1};
   std::ranges::sort(limits, {}, order_of);
-  for (const TargetRule* const other : limits) {
+  for (const TargetPolicy* const other : limits) {
     const Prefix around = policy.targets.target_of(*other, prefix, *tracked);
     if (other->rule.polices && order_of(other) > order_of(rule) && includes_kind(other->match, rule->match) &&
         around.contains(prefix)) {
-      terms.wider.push_back(subject_of(ingest::target_of(around, other->id)));
+      terms.wider.push_back(subject_of(target_of(around, other->id)));
     }
   }
   const Key key = planner.table->find(*tracked).value_or(Key{});
   terms.wider.push_back(subject_of(key));
-  std::ranges::copy(police::sums_around(key, *planner.rules), std::back_inserter(terms.wider));
+  std::ranges::copy(sums_around(key, *planner.rules), std::back_inserter(terms.wider));
   terms.is_dry = is_dry_run(rule->rule.name, policy);
 
-  DropPlan plan{prefix, detect::full_name(rule->rule.name, rule->is_for_hosts, describe(rule->match)), terms};
+  DropPlan plan{prefix, full_name(rule->rule.name, rule->is_for_hosts, describe(rule->match)), terms};
   std::vector<Prefix> except = tracked_parts(prefix, *planner.table, false);
   std::ranges::copy(policy.targets.counted_apart(*rule, prefix), std::back_inserter(except));
   cover(plan, {.to = prefix, .except = std::move(except), .match = rule->match}, planner);
@@ -145,8 +141,8 @@ std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner&
 }
 
 std::optional<DropPlan> plan_keys(const PresentRate& subject, const DropPlanner& planner) {
-  const ingest::PrefixTable& table = *planner.table;
-  DropPlan plan{.rule = planner.rules->rule(subject.subject).name, .terms = police::terms_of(subject, *planner.rules)};
+  const PrefixTable& table = *planner.table;
+  DropPlan plan{.rule = planner.rules->rule(subject.subject).name, .terms = terms_of(subject, *planner.rules)};
   if (!plan.terms) {
     return std::nullopt;
   }
@@ -174,12 +170,12 @@ std::optional<DropPlan> plan_keys(const PresentRate& subject, const DropPlanner&
 std::optional<DropPlan> DropPlanner::plan(const PresentRate& subject) const {
   std::optional<DropPlan> plan = subject.target ? plan_target(subject.target, *this) : plan_keys(subject, *this);
   std::size_t parts = 0;
-  for (const ingest::DropRule& rule : plan ? plan->rules : std::span<ingest::DropRule>()) {
+  for (const DropRule& rule : plan ? plan->rules : std::span<DropRule>()) {
     parts += 1 + rule.except.size();
   }
   // It would leave the others no room.
-  if (plan && parts > ingest::DropTable::kMostRules) {
-    plan->refusal = fmt::format("it has over {} separate parts", ingest::DropTable::kMostRules);
+  if (plan && parts > DropTable::kMostRules) {
+    plan->refusal = fmt::format("it has over {} separate parts", DropTable::kMostRules);
   }
   if (plan && !plan->refusal.empty()) {
     plan->terms.reset();
@@ -187,4 +183,4 @@ std::optional<DropPlan> DropPlanner::plan(const PresentRate& subject) const {
   return plan;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

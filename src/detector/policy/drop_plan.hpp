@@ -11,33 +11,33 @@
 #include "detector/police/shares.hpp"
 #include "detector/policy/policy.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 struct DropPlan {
   /// Empty for a group's sum.
-  std::optional<ingest::Prefix> prefix;
+  std::optional<Prefix> prefix;
   /// As in "acme, host, udp from 53".
   std::string rule;
   /// Empty if it may not be policed, and `refusal` then says why.
-  std::optional<police::Shares::Terms> terms;
+  std::optional<Shares::Terms> terms;
   std::string refusal;
   /// They cover only packets that the limit counts, and have no ids or shares yet.
-  std::vector<ingest::DropRule> rules;
+  std::vector<DropRule> rules;
 };
 
 /// It has no I/O and no clock. All five must outlive its use.
 struct DropPlanner {
   const Policy* policy = nullptr;
-  const ingest::PrefixTable* table = nullptr;
+  const PrefixTable* table = nullptr;
   /// The policy, compiled for that table.
-  const detect::RuleTable* rules = nullptr;
-  const std::set<ingest::Prefix>* exempt = nullptr;
+  const RuleTable* rules = nullptr;
+  const std::set<Prefix>* exempt = nullptr;
   /// The addresses of the cluster's nodes. A replica that dropped their datagrams would blind itself.
-  const std::set<ingest::Prefix>* nodes = nullptr;
+  const std::set<Prefix>* nodes = nullptr;
 
   /// Empty unless the rules choose to police it. A limit is policed only if all that it counts may be dropped, since
   /// the rest would otherwise pay for a flood that passes.
   [[nodiscard]] std::optional<DropPlan> plan(const PresentRate& subject) const;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

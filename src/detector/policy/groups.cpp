@@ -4,7 +4,7 @@
 
 #include "detector/policy/prefix_search.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// Both groups have the setting for the same prefix.
@@ -50,7 +50,7 @@ Groups::Groups(std::vector<Group> groups) : groups_(std::move(groups)) {
     positions_.emplace(group.name, position);
     for (std::size_t setting = 0; setting < indexes_.size(); ++setting) {
       if (group.sets(static_cast<Group::Setting>(setting))) {
-        for (const ingest::Prefix& prefix : group.prefixes) {
+        for (const Prefix& prefix : group.prefixes) {
           std::uint32_t& holder = indexes_.at(setting).emplace(prefix, position).first->second;
           holder = prevails(group, groups_[holder], static_cast<Group::Setting>(setting)) ? position : holder;
         }
@@ -59,12 +59,12 @@ Groups::Groups(std::vector<Group> groups) : groups_(std::move(groups)) {
   }
 }
 
-const Group* Groups::deciding(Group::Setting setting, const ingest::Prefix& prefix) const {
+const Group* Groups::deciding(Group::Setting setting, const Prefix& prefix) const {
   const auto* const found = longest_around(index(setting), prefix);
   return found != nullptr ? &groups_[found->second] : nullptr;
 }
 
-void Groups::give_times(detect::Rule& rule, const ingest::Prefix& prefix, const Group* owner, unsigned length) const {
+void Groups::give_times(Rule& rule, const Prefix& prefix, const Group* owner, unsigned length) const {
   const auto given = [&](Group::Setting setting, std::optional<Duration> Group::* time) {
     const auto* const giver = longest_around(index(setting), prefix);
     const bool is_kept = giver == nullptr || (owner != nullptr && owner->*time && length >= giver->first.length());
@@ -81,4 +81,4 @@ const Group* Groups::named(const std::string& name) const {
   return found != positions_.end() ? &groups_[found->second] : nullptr;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

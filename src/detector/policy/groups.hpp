@@ -14,7 +14,7 @@
 #include "detector/alerts/rules.hpp"
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// What a prefix's limit bans: each address that passes it, or the tracked prefix as one victim.
 enum class BanUnit : std::uint8_t { kHost, kPrefix };
@@ -25,12 +25,12 @@ struct Group {
 
   std::string name;
   /// The group holds every tracked prefix inside these.
-  std::vector<ingest::Prefix> prefixes;
+  std::vector<Prefix> prefixes;
   /// Limits on each member. Absent: the default's. Zero: none.
   std::optional<double> bits_per_s;
   std::optional<double> packets_per_s;
   /// Limits on all members together. Zero: none.
-  detect::Rate sum_limit;
+  Rate sum_limit;
   /// These two are for the limits that the group sets. One that sets none gives them to its members, whatever their
   /// limits are.
   std::optional<Duration> hold;
@@ -55,7 +55,7 @@ struct Group {
   /// What a group may say of each member. Only one that sets no limit gives a window or a hold.
   enum class Setting : std::uint8_t { kLimits, kWindow, kHold, kBanUnit, kResponse, kAlertOnly };
   [[nodiscard]] bool sets(Setting setting) const;
-  [[nodiscard]] bool limits_sum() const { return sum_limit != detect::Rate{}; }
+  [[nodiscard]] bool limits_sum() const { return sum_limit != Rate{}; }
 };
 
 /// Immutable and indexed, because each ban is checked against it at every change of the board.
@@ -63,7 +63,7 @@ class Groups {
  public:
   /// For each prefix of a group that has some setting, the position of that group. Of several, it is the one that
   /// bans least or holds longest.
-  using Index = std::map<ingest::Prefix, std::uint32_t>;
+  using Index = std::map<Prefix, std::uint32_t>;
 
   Groups() = default;
   explicit Groups(std::vector<Group> groups);
@@ -76,10 +76,10 @@ class Groups {
 
   [[nodiscard]] const Index& index(Group::Setting setting) const { return indexes_.at(raw(setting)); }
   /// Of the groups that have the setting, the one with the longest prefix that holds this one, or null.
-  [[nodiscard]] const Group* deciding(Group::Setting setting, const ingest::Prefix& prefix) const;
+  [[nodiscard]] const Group* deciding(Group::Setting setting, const Prefix& prefix) const;
   /// Gives a rule for the prefix the window and the hold of the groups that set no limit. Those that its `owner` names
   /// for a prefix of that `length` give way only to a longer prefix's. The default rule has no owner.
-  void give_times(detect::Rule& rule, const ingest::Prefix& prefix, const Group* owner, unsigned length) const;
+  void give_times(Rule& rule, const Prefix& prefix, const Group* owner, unsigned length) const;
   /// Null if there is none.
   [[nodiscard]] const Group* named(const std::string& name) const;
 
@@ -89,4 +89,4 @@ class Groups {
   std::map<std::string, std::uint32_t> positions_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

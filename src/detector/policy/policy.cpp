@@ -14,19 +14,17 @@
 #include "detector/policy/prefix_search.hpp"
 #include "detector/policy/response.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Prefix;
 using enum Group::Setting;
 
 constexpr std::size_t kLongestName = 100;
 /// In place of the position of a key's rule.
 constexpr std::uint32_t kDefault = std::numeric_limits<std::uint32_t>::max();
 constexpr std::uint32_t kAllowed = kDefault - 1;
-using detect::kAllowName;
 
-detect::Rule rule_for_each(const Policy& policy, const Group& group) {
+Rule rule_for_each(const Policy& policy, const Group& group) {
   return {
       group.name,
       {group.bits_per_s.value_or(policy.limit.bits_per_s), group.packets_per_s.value_or(policy.limit.packets_per_s)},
@@ -34,12 +32,12 @@ detect::Rule rule_for_each(const Policy& policy, const Group& group) {
       group.window};
 }
 
-detect::Rule rule_for_sum(const Policy& policy, const Group& group) {
+Rule rule_for_sum(const Policy& policy, const Group& group) {
   return {group.name, group.sum_limit, group.hold.value_or(policy.hold), group.window, group.polices_sum};
 }
 
-detect::Rules defaults_of(const Policy& policy) {
-  detect::Rules rules;
+Rules defaults_of(const Policy& policy) {
+  Rules rules;
   rules.fallback.limit = policy.limit;
   rules.fallback.hold = policy.hold;
   rules.min_samples = policy.min_samples;
@@ -70,8 +68,7 @@ void note(Misfits* misfits, std::string misfit) {
   misfits->push_back(std::move(misfit));
 }
 
-std::vector<Key> members(const ingest::PrefixTable& table, const Prefix& prefix, std::string_view rule,
-                         Misfits* misfits) {
+std::vector<Key> members(const PrefixTable& table, const Prefix& prefix, std::string_view rule, Misfits* misfits) {
   std::vector<Key> keys = table.keys_within(prefix);
   if (keys.empty()) {
     const std::optional<Key> wider = table.longest_match(prefix.address());
@@ -83,7 +80,7 @@ std::vector<Key> members(const ingest::PrefixTable& table, const Prefix& prefix,
 }
 
 /// A group's limits must apply to every address in the prefix that could be banned.
-void require_whole(const ingest::PrefixTable& table, const Prefix& prefix, std::string_view rule, Misfits* misfits) {
+void require_whole(const PrefixTable& table, const Prefix& prefix, std::string_view rule, Misfits* misfits) {
   if (const auto wider = tracked_around(prefix, table); wider && wider->length() > 0 && !is_filled(prefix, table)) {
     note(misfits, fmt::format("rule '{}': part of {} counts for {}, and would have that prefix's limit. Track {} too",
                               rule, prefix.to_string(), wider->to_string(), prefix.to_string()));
@@ -92,8 +89,7 @@ void require_whole(const ingest::PrefixTable& table, const Prefix& prefix, std::
 
 /// The wider prefix that some of this one's traffic counts for, unless the rule has that too. The default route is
 /// passed over, since nothing is banned for it.
-std::optional<Prefix> wider_outside(const std::set<Prefix>& rule, const Prefix& prefix,
-                                    const ingest::PrefixTable& table) {
+std::optional<Prefix> wider_outside(const std::set<Prefix>& rule, const Prefix& prefix, const PrefixTable& table) {
   const std::optional<Prefix> wider = tracked_around(prefix, table);
   const bool is_lost =
       wider && wider->length() > 0 && longest_around(rule, *wider) == nullptr && !is_filled(prefix, table);
@@ -101,8 +97,8 @@ std::optional<Prefix> wider_outside(const std::set<Prefix>& rule, const Prefix& 
 }
 
 /// Adds the rules that groups give to their members, with no keys. Returns the position of each key's, or kDefault.
-std::vector<std::uint32_t> add_rules_for_each(const Policy& policy, const ingest::PrefixTable& table,
-                                              std::vector<detect::GroupRule>& rules, Misfits* misfits) {
+std::vector<std::uint32_t> add_rules_for_each(const Policy& policy, const PrefixTable& table,
+                                              std::vector<GroupRule>& rules, Misfits* misfits) {
   Groups::Index named;
   for (const Group::Setting setting : {kLimits, kWindow, kHold}) {
     named.insert(policy.groups.index(setting).begin(), policy.groups.index(setting).end());
@@ -116,7 +112,7 @@ std::vector<std::uint32_t> add_rules_for_each(const Policy& policy, const ingest
   std::map<std::tuple<std::string, std::optional<Duration>, Duration, bool>, std::uint32_t> positions;
   // In canonical order a prefix comes before those inside it, so the longest match is written last.
   for (const auto& [prefix, group] : named) {
-    const detect::Rule rule = policy.rule_for(prefix);
+    const Rule rule = policy.rule_for(prefix);
     const auto [found, is_new] = positions.try_emplace({rule.name, rule.window, rule.hold, rule.polices}, rules.size());
     if (is_new) {
       rules.push_back({rule});
@@ -129,19 +125,19 @@ std::vector<std::uint32_t> add_rules_for_each(const Policy& policy, const ingest
   return deciding;
 }
 
-void add_keys(std::span<const std::uint32_t> deciding, std::vector<detect::GroupRule>& rules) {
+void add_keys(std::span<const std::uint32_t> deciding, std::vector<GroupRule>& rules) {
   rules.push_back({{kAllowName}});
   for (std::uint32_t key = 0; key < deciding.size(); ++key) {
     if (deciding[key] != kDefault) {
       (deciding[key] == kAllowed ? rules.back() : rules[deciding[key]]).keys.push_back(Key{key});
     }
   }
-  std::erase_if(rules, [](const detect::GroupRule& rule) { return rule.keys.empty(); });
+  std::erase_if(rules, [](const GroupRule& rule) { return rule.keys.empty(); });
 }
 
 }  // namespace
 
-std::optional<Prefix> tracked_around(const Prefix& prefix, const ingest::PrefixTable& table) {
+std::optional<Prefix> tracked_around(const Prefix& prefix, const PrefixTable& table) {
   for (unsigned length = prefix.length(); length-- > 0;) {
     if (const auto key = table.find({prefix.address(), length}); key && !table.retired(*key)) {
       return table.prefix_of(*key);
@@ -151,7 +147,7 @@ std::optional<Prefix> tracked_around(const Prefix& prefix, const ingest::PrefixT
 }
 
 // The sizes of the narrower prefixes are added up in binary, with a digit for each length.
-bool is_filled(const Prefix& prefix, const ingest::PrefixTable& table) {
+bool is_filled(const Prefix& prefix, const PrefixTable& table) {
   std::set<unsigned> digits;
   std::optional<Prefix> last;
   std::vector<Prefix> parts;
@@ -174,11 +170,11 @@ bool is_filled(const Prefix& prefix, const ingest::PrefixTable& table) {
   return digits.contains(prefix.length());
 }
 
-detect::Rule Policy::rule_for(const Prefix& tracked) const {
+Rule Policy::rule_for(const Prefix& tracked) const {
   const auto* const member = longest_around(groups.index(kLimits), tracked);
   const Group* const owner = member != nullptr ? &groups[member->second] : nullptr;
   const Group* const named = owner != nullptr ? owner : groups.deciding(kWindow, tracked);
-  detect::Rule rule = named != nullptr ? rule_for_each(*this, *named) : defaults_of(*this).fallback;
+  Rule rule = named != nullptr ? rule_for_each(*this, *named) : defaults_of(*this).fallback;
   groups.give_times(rule, tracked, owner, member != nullptr ? member->first.length() : 0);
   rule.polices = polices(tracked);
   return rule;
@@ -191,7 +187,7 @@ bool Policy::polices(const Prefix& prefix) const {
 
 bool Policy::may_police(const Prefix& prefix) const {
   const auto overlaps = [&](const Prefix& other) { return other.contains(prefix) || prefix.contains(other); };
-  return std::ranges::any_of(targets.applying_to(prefix), &TargetRule::names_police) ||
+  return std::ranges::any_of(targets.applying_to(prefix), &TargetPolicy::names_police) ||
          std::ranges::any_of(groups, [&](const Group& group) {
            return (group.polices || group.polices_sum) && std::ranges::any_of(group.prefixes, overlaps);
          });
@@ -243,9 +239,9 @@ void Policy::validate() const {
   }
 }
 
-detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Misfits* misfits) {
+Rules compile(const Policy& policy, const PrefixTable& table, Misfits* misfits) {
   policy.validate();
-  detect::Rules rules = defaults_of(policy);
+  Rules rules = defaults_of(policy);
   rules.targets = policy.targets.compile();
   if (policy.groups.size() == 0 && policy.allow.empty()) {
     return rules;
@@ -267,7 +263,7 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Mi
       }
     }
     if (group.limits_sum()) {
-      detect::GroupRule& sum = rules.sums.emplace_back();
+      GroupRule& sum = rules.sums.emplace_back();
       sum.rule = rule_for_sum(policy, group);
       const std::set<Prefix> all(group.prefixes.begin(), group.prefixes.end());
       for (const Prefix& prefix : all) {
@@ -284,10 +280,10 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Mi
   return rules;
 }
 
-void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before, const ingest::PrefixTable& after) {
+void require_rules_kept(const Policy& policy, const PrefixTable& before, const PrefixTable& after) {
   std::set<Prefix> retired;
-  for (const ingest::KeyRecord& record : after.records()) {
-    if (record.state == ingest::KeyRecord::State::kRetired && !before.retired(record.key)) {
+  for (const KeyRecord& record : after.records()) {
+    if (record.state == KeyRecord::State::kRetired && !before.retired(record.key)) {
       retired.insert(record.prefix);
     }
   }
@@ -312,4 +308,4 @@ void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before,
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

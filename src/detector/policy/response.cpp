@@ -10,10 +10,8 @@
 #include "detector/policy/prefix_search.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 /// Keeps a command within what a pipe writes atomically.
 constexpr std::size_t kMostCommunities = 32;
@@ -27,9 +25,9 @@ bool is_community(std::string_view text) {
          });
 }
 
-bool is_address(const std::string& text, ingest::Family family) {
+bool is_address(const std::string& text, Family family) {
   std::string cause;
-  const std::optional<ingest::Prefix> parsed = ingest::Prefix::try_parse(text, cause);
+  const std::optional<Prefix> parsed = Prefix::try_parse(text, cause);
   return parsed && parsed->family() == family &&
          text.find_first_not_of("0123456789abcdefABCDEF.:") == std::string::npos;
 }
@@ -51,12 +49,12 @@ std::vector<Prefix> Response::announced_for(const Prefix& prefix, std::size_t mo
 }
 
 void Response::validate() const {
-  for (const auto& [family, version] : {std::pair(ingest::Family::kIpv4, 4), {ingest::Family::kIpv6, 6}}) {
+  for (const auto& [family, version] : {std::pair(Family::kIpv4, 4), {Family::kIpv6, 6}}) {
     if (const std::string& hop = next_hops.at(raw(family)); !is_address(hop, family) && !(diverts && hop.empty())) {
       throw Error(fmt::format("next_hop_v{0} '{1}' is not an IPv{0} address", version, hop));
     }
     const unsigned least = kShortestRoutes.at(raw(family));
-    const unsigned most = ingest::Address{family}.width();
+    const unsigned most = Address{family}.width();
     if (const unsigned length = lengths.at(raw(family)).value_or(most); length < least || length > most) {
       throw Error(fmt::format("announce_length_v{} is {}: it must be from {} to {}", version, length, least, most));
     }
@@ -69,4 +67,4 @@ void Response::validate() const {
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

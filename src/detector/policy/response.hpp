@@ -11,7 +11,7 @@
 
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// The two responses that need no [[response]].
 inline constexpr std::string_view kBlackhole = "blackhole";
@@ -29,7 +29,7 @@ struct Response {
   std::array<std::optional<unsigned>, 2> lengths;
 
   /// The prefixes to announce for this one: the one around it, or those that fill it. Empty if they are over `most`.
-  [[nodiscard]] std::vector<ingest::Prefix> announced_for(const ingest::Prefix& prefix, std::size_t most) const;
+  [[nodiscard]] std::vector<Prefix> announced_for(const Prefix& prefix, std::size_t most) const;
   /// Throws Error, naming the setting and the cause.
   void validate() const;
 };
@@ -42,4 +42,4 @@ struct Handling {
   friend auto operator<=>(const Handling&, const Handling&) = default;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -12,33 +12,31 @@
 #include "detector/policy/traffic_kind.hpp"
 #include "protocol/wire/sha256.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 std::uint32_t digest_of(std::string_view text) {
   return std::max(static_cast<std::uint32_t>(load<4>(sha256({std::as_bytes(std::span(text))}).data())), 1U);
 }
 
-void give_ids(TargetRule& rule, const std::string& identity) {
+void give_ids(TargetPolicy& rule, const std::string& identity) {
   rule.id = digest_of(identity);
   rule.proof_id = rule.is_for_hosts ? digest_of(identity + "\nproof") : 0;
 }
 
-bool limit_the_same(const TargetRule& one, const TargetRule& other) {
+bool limit_the_same(const TargetPolicy& one, const TargetPolicy& other) {
   return one.is_for_hosts == other.is_for_hosts && one.match == other.match;
 }
 
 /// Tells apart the forms that other groups give to one rule.
-std::string variant_of(const TargetRule& rule) {
+std::string variant_of(const TargetPolicy& rule) {
   return fmt::format("{} {} {} {}", rule.id, rule.rule.window.value_or(Duration()).count(), rule.rule.hold.count(),
                      rule.host_v6_length);
 }
 
 }  // namespace
 
-std::string describe(const ingest::TrafficMatch& match) {
+std::string describe(const TrafficMatch& match) {
   std::vector<std::string> words;
   if (match.protocol) {
     words.push_back(protocol_name(*match.protocol));
@@ -58,7 +56,7 @@ std::string describe(const ingest::TrafficMatch& match) {
   return fmt::format("{}", fmt::join(words, " "));
 }
 
-void TargetRules::put(TargetRule rule, const std::string& identity) {
+void TargetRules::put(TargetPolicy rule, const std::string& identity) {
   give_ids(rule, identity);
   rules_.push_back(std::move(rule));
   identities_.push_back(identity);
@@ -73,7 +71,7 @@ void TargetRules::separate_ids() {
       holders[rules_[at].is_for_hosts ? rules_[at].proof_id : rules_[at].id].insert(identities_[at]);
     }
     for (std::size_t at = 0; at < rules_.size(); ++at) {
-      if (TargetRule& rule = rules_[at];
+      if (TargetPolicy& rule = rules_[at];
           holders[rule.id].size() > 1 || holders[rule.proof_id].size() > 1 || rule.id == rule.proof_id) {
         give_ids(rule, identities_[at] += "\nagain");
         has_changed = true;
@@ -82,7 +80,7 @@ void TargetRules::separate_ids() {
   }
 }
 
-void TargetRules::add(TargetRule rule, const std::vector<Prefix>& prefixes) {
+void TargetRules::add(TargetPolicy rule, const std::vector<Prefix>& prefixes) {
   const std::string match = describe(rule.match);
   rule.kind = match.empty() ? 0 : digest_of(match);
   rule.rule.validate();
@@ -132,7 +130,7 @@ std::vector<TargetRules::Limit> TargetRules::resolved_for(const Prefix& prefix, 
       std::ranges::find_if(stated, [this](const Limit& it) { return rules_[it.position].names_length; });
   std::vector<Limit> limits;
   for (Limit limit : stated) {
-    TargetRule rule = rules_[limit.position];
+    TargetPolicy rule = rules_[limit.position];
     if (rule.rule.limit == Rate{}) {
       continue;
     }
@@ -175,7 +173,7 @@ void TargetRules::resolve(const Groups& groups, const std::set<Prefix>& allow) {
   }
   for (const auto& [prefix, limits] : counted()) {
     std::set<std::pair<std::uint32_t, unsigned>> in_order;
-    for (const ingest::Counted& limit : limits) {
+    for (const Counted& limit : limits) {
       in_order.emplace(limit.limit, limit.length);
     }
     digest_of_ranges_ += digest_of(fmt::format("{} {}", prefix.to_string(), in_order));
@@ -195,18 +193,18 @@ void TargetRules::mark_policed(const Groups& groups) {
       }
     }
   }
-  for (TargetRule& one : rules_) {
+  for (TargetPolicy& one : rules_) {
     one.rule.polices = (one.rule.polices || one.names_police) && one.rule.limit != Rate{};
     policing_ += one.rule.polices ? 1 : 0;
   }
 }
 
 unsigned TargetRules::length_of(const Limit& limit, const Prefix& prefix) const {
-  const TargetRule& rule = rules_[limit.position];
+  const TargetPolicy& rule = rules_[limit.position];
   return std::max(rule.is_for_hosts ? std::min(prefix.address().width(), rule.host_v6_length) : 0, limit.widest_length);
 }
 
-Prefix TargetRules::target_of(const TargetRule& rule, const Prefix& prefix, const Prefix& tracked) const {
+Prefix TargetRules::target_of(const TargetPolicy& rule, const Prefix& prefix, const Prefix& tracked) const {
   unsigned length = tracked.length();
   for (const Limit& limit : limits_of(prefix)) {
     length = &rules_[limit.position] == &rule ? std::max(length, length_of(limit, prefix)) : length;
@@ -214,7 +212,7 @@ Prefix TargetRules::target_of(const TargetRule& rule, const Prefix& prefix, cons
   return {prefix.address(), length};
 }
 
-std::vector<Prefix> TargetRules::counted_apart(const TargetRule& rule, const Prefix& target) const {
+std::vector<Prefix> TargetRules::counted_apart(const TargetPolicy& rule, const Prefix& target) const {
   std::vector<Prefix> parts;
   for (auto inner = ranges_.upper_bound(target); inner != ranges_.end() && target.contains(inner->first); ++inner) {
     if (std::ranges::none_of(inner->second, [&](const Limit& limit) {
@@ -226,7 +224,7 @@ std::vector<Prefix> TargetRules::counted_apart(const TargetRule& rule, const Pre
   return parts;
 }
 
-const TargetRule* TargetRules::find(std::uint32_t id) const {
+const TargetPolicy* TargetRules::find(std::uint32_t id) const {
   const auto found = by_id_.find(id);
   return found != by_id_.end() && rules_[found->second].rule.limit != Rate{} ? &rules_[found->second] : nullptr;
 }
@@ -236,8 +234,8 @@ std::span<const TargetRules::Limit> TargetRules::limits_of(const Prefix& prefix)
   return range != nullptr ? range->second : std::span<const Limit>();
 }
 
-std::vector<const TargetRule*> TargetRules::applying_to(const Prefix& prefix) const {
-  std::vector<const TargetRule*> rules;
+std::vector<const TargetPolicy*> TargetRules::applying_to(const Prefix& prefix) const {
+  std::vector<const TargetPolicy*> rules;
   for (const Limit& limit : limits_of(prefix)) {
     rules.push_back(&rules_[limit.position]);
   }
@@ -246,8 +244,8 @@ std::vector<const TargetRule*> TargetRules::applying_to(const Prefix& prefix) co
 
 bool TargetRules::has_hosts_inside(const Prefix& prefix) const {
   const auto for_hosts = [this](const Prefix& range) {
-    std::set<const TargetRule*> rules;
-    std::ranges::copy_if(applying_to(range), std::inserter(rules, rules.end()), &TargetRule::is_for_hosts);
+    std::set<const TargetPolicy*> rules;
+    std::ranges::copy_if(applying_to(range), std::inserter(rules, rules.end()), &TargetPolicy::is_for_hosts);
     return rules;
   };
   for (auto inner = ranges_.upper_bound(prefix); inner != ranges_.end() && prefix.contains(inner->first); ++inner) {
@@ -258,9 +256,9 @@ bool TargetRules::has_hosts_inside(const Prefix& prefix) const {
   return false;
 }
 
-std::vector<detect::TargetRule> TargetRules::compile() const {
-  std::vector<detect::TargetRule> compiled;
-  for (const TargetRule& one : rules_) {
+std::vector<TargetRule> TargetRules::compile() const {
+  std::vector<TargetRule> compiled;
+  for (const TargetPolicy& one : rules_) {
     if (one.rule.limit != Rate{}) {
       compiled.push_back({one.rule, one.id, one.proof_id, describe(one.match), digest_of_ranges_});
     }
@@ -268,12 +266,12 @@ std::vector<detect::TargetRule> TargetRules::compile() const {
   return compiled;
 }
 
-std::map<Prefix, std::vector<ingest::Counted>> TargetRules::counted() const {
-  std::map<Prefix, std::vector<ingest::Counted>> counted;
+std::map<Prefix, std::vector<Counted>> TargetRules::counted() const {
+  std::map<Prefix, std::vector<Counted>> counted;
   for (const auto& [prefix, limits] : ranges_) {
-    std::vector<ingest::Counted>& of_range = counted[prefix];
+    std::vector<Counted>& of_range = counted[prefix];
     for (const Limit& limit : limits) {
-      const TargetRule& rule = rules_[limit.position];
+      const TargetPolicy& rule = rules_[limit.position];
       of_range.push_back({rule.match, static_cast<std::uint8_t>(length_of(limit, prefix)), rule.id,
                           rule.is_for_hosts ? rule.proof_id : rule.id});
     }
@@ -281,4 +279,4 @@ std::map<Prefix, std::vector<ingest::Counted>> TargetRules::counted() const {
   return counted;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -6,9 +6,9 @@
 #include <array>
 #include <string_view>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
-TrafficKind TrafficKind::of(const ingest::MatchedFields& packet) {
+TrafficKind TrafficKind::of(const MatchedFields& packet) {
   if (!packet.shows_protocol) {
     return {};
   }
@@ -35,9 +35,9 @@ bool TrafficKind::covers(const TrafficKind& other) const {
 }
 
 // By RFC 8956, a rule names the first header that is not one of IANA's extension headers, among which ESP is not.
-bool TrafficKind::can_match(ingest::Family family) const {
+bool TrafficKind::can_match(Family family) const {
   constexpr std::array<std::uint8_t, 10> kExtensions{0, 43, 44, 51, 60, 135, 139, 140, 253, 254};
-  return protocol && (family == ingest::Family::kIpv4 || std::ranges::count(kExtensions, *protocol) == 0);
+  return protocol && (family == Family::kIpv4 || std::ranges::count(kExtensions, *protocol) == 0);
 }
 
 std::vector<TrafficKind> joined_filters(std::vector<TrafficKind> filters, const std::vector<TrafficKind>& more) {
@@ -92,4 +92,4 @@ std::string flag_letters(std::uint8_t flags) {
   return letters.empty() ? "none" : letters;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/packets/traffic_match.hpp"
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A field is empty where the packets differ in it, do not have it, or were captured without it.
 struct TrafficKind {
@@ -22,11 +22,11 @@ struct TrafficKind {
   bool fragment = false;
   std::optional<std::uint16_t> destination_port;
 
-  static TrafficKind of(const ingest::MatchedFields& packet);
+  static TrafficKind of(const MatchedFields& packet);
   /// Whether a filter of this kind drops the packets of that one.
   [[nodiscard]] bool covers(const TrafficKind& other) const;
   /// Whether a router's Flowspec rule of this kind would match its packets.
-  [[nodiscard]] bool can_match(ingest::Family family) const;
+  [[nodiscard]] bool can_match(Family family) const;
   friend auto operator<=>(const TrafficKind&, const TrafficKind&) = default;
 };
 
@@ -42,4 +42,4 @@ std::string protocol_name(std::uint8_t protocol);
 /// As tcpdump writes them, such as "S." for SYN and ACK.
 std::string flag_letters(std::uint8_t flags);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

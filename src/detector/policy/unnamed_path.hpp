@@ -5,7 +5,7 @@
 
 #include "detector/policy/config.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Nothing can be opened, made or run there, so the output is on, and fails.
 inline constexpr std::string_view kUnnamedPath = "/dev/null/missing-from-this-hosts-rules";
@@ -15,4 +15,4 @@ inline bool cannot_notify(const ActionConfig& config) {
   return config.json_lines.native() == kUnnamedPath || config.script.path.native() == kUnnamedPath;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

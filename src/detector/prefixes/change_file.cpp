@@ -13,7 +13,7 @@
 #include "detector/prefixes/lines.hpp"
 #include "detector/prefixes/text.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using enum KeyRecord::State;
@@ -209,4 +209,4 @@ KeyLog ChangeFile::later_import(const PrefixTable& now, KeyRange keys, std::uint
   return has_diverged ? proven : all;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

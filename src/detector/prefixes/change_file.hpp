@@ -8,7 +8,7 @@
 
 #include "detector/prefixes/key_log.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Where those releases recorded the claims of each spare key.
 inline constexpr std::string_view kClaimsVariable = "key-claims";
@@ -70,4 +70,4 @@ class ChangeFile {
   std::size_t reclaimed_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

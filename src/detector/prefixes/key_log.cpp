@@ -6,7 +6,7 @@
 #include <array>
 #include <bit>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// The low bits of an entry's first byte are a KeyRecord::State, or this.
@@ -82,4 +82,4 @@ KeyLog KeyLog::decode(Bytes bytes) {
   return log;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

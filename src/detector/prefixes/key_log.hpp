@@ -1,4 +1,4 @@
-// The records of one shard's keys, as its register holds them. docs/wire.md gives the format.
+// The records of one shard's keys, as its register holds them. docs/internals/wire.md gives the format.
 #pragma once
 
 #include <set>
@@ -7,7 +7,7 @@
 
 #include "detector/prefixes/prefix_table.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 struct KeyLog {
   std::vector<KeyRecord> records;
@@ -25,4 +25,4 @@ struct KeyLog {
   static KeyLog decode(Bytes bytes);
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "detector/prefixes/text.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMaxLineBytes = std::size_t{64} << 10U;
@@ -199,4 +199,4 @@ std::vector<std::string_view> cells_of(std::string_view line, char delimiter) {
   return cells;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

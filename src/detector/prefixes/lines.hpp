@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Gets each line that is not blank. May throw Error with a cause alone.
 using LineHandler = std::function<void(std::string_view)>;
@@ -26,4 +26,4 @@ char delimiter_of(std::string_view line);
 /// A spreadsheet's cells, with their quotes. With a space for the delimiter, the line's words.
 std::vector<std::string_view> cells_of(std::string_view line, char delimiter);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

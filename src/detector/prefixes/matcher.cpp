@@ -11,7 +11,7 @@
 
 #include "protocol/base/pages.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 __extension__ using Uint128 = unsigned __int128;
@@ -202,4 +202,4 @@ Key Matcher::match(const Address& address) const {
 
 std::size_t Matcher::memory_bytes() const { return tables_->ipv4.memory_bytes() + tables_->ipv6.memory_bytes(); }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

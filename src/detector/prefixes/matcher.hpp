@@ -11,7 +11,7 @@
 #include "detector/prefixes/prefix_table.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Out of every variable's range.
 inline constexpr Key kNoKey{~std::uint32_t{0}};
@@ -41,4 +41,4 @@ class Matcher {
   std::shared_ptr<const Tables> tables_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

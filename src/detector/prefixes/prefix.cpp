@@ -10,7 +10,7 @@
 #include "detector/prefixes/text.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// The finaliser of SplitMix64. Capture shares and key claims depend on it, so it must not change.
@@ -89,4 +89,4 @@ std::string Prefix::to_string() const { return fmt::format("{}/{}", address_.to_
 
 std::uint64_t Prefix::hash() const { return mix(address_.hash() + length_); }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 enum class Family : std::uint8_t { kIpv4, kIpv6 };
 
@@ -75,9 +75,9 @@ class Prefix {
   std::uint8_t length_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector
 
 template <>
-struct std::hash<tallycast::ingest::Prefix> {
-  std::size_t operator()(const tallycast::ingest::Prefix& prefix) const { return prefix.hash(); }
+struct std::hash<tallycast::detector::Prefix> {
+  std::size_t operator()(const tallycast::detector::Prefix& prefix) const { return prefix.hash(); }
 };

@@ -12,7 +12,7 @@
 #include "detector/prefixes/text.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 bool has_any(std::string_view text, std::initializer_list<std::string_view> parts) {
@@ -244,4 +244,4 @@ void PrefixColumns::read_cell(const std::vector<std::string_view>& cells, std::s
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

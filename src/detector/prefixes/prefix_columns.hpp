@@ -8,7 +8,7 @@
 
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Only by its words, since a first line such as "default" or "any" must not be passed over in silence. Nor must one
 /// with anything like an address in it.
@@ -39,4 +39,4 @@ class PrefixColumns {
   bool named_ = false;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

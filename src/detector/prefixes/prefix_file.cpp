@@ -15,7 +15,7 @@
 #include "runtime/config/cluster_file.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 class ListReader {
@@ -145,4 +145,4 @@ void write_prefix_file(const std::filesystem::path& file, const PrefixList& pref
   replace_file(file, text);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 
 #include "detector/prefixes/prefix_list.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Reads a plain, gzipped or packed file. Throws Error as "FILE:LINE: cause", and for a file with no prefix.
 PrefixList read_prefix_file(const std::filesystem::path& file);
@@ -16,4 +16,4 @@ void write_packed_prefixes(const std::filesystem::path& file, const PrefixList& 
 /// Writes plain text in canonical order. Replaces `file` atomically.
 void write_prefix_file(const std::filesystem::path& file, const PrefixList& prefixes);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "detector/prefixes/text.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 static_assert(std::endian::native == std::endian::little, "the digest and the packed form are in little-endian words");
@@ -141,4 +141,4 @@ PrefixList PrefixList::Builder::finish() && {
   return std::move(list_);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Prefixes in canonical order, each once. An IPv4 prefix takes 8 bytes and an IPv6 one 24.
 class PrefixList {
@@ -73,4 +73,4 @@ class PrefixList::Builder {
   PrefixList list_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -12,7 +12,7 @@
 #include "protocol/wire/growth.hpp"
 #include "tallycast/cluster.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using enum KeyRecord::State;
@@ -260,4 +260,4 @@ std::optional<Key> PrefixTable::heir_of(Key key, const PrefixTable& earlier) con
   return prefix && !same ? longest_around(*prefix) : same;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

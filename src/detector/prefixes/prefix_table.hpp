@@ -14,7 +14,7 @@
 #include "protocol/wire/entries.hpp"
 #include "tallycast/limits.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The variable that counts bytes and packets for each prefix.
 inline constexpr std::string_view kTrafficVariable = "traffic";
@@ -140,4 +140,4 @@ class PrefixTable {
   std::vector<KeyRange> unconfirmed_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

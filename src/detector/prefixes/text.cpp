@@ -10,7 +10,7 @@
 
 #include "protocol/wire/sha256.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 std::string quote(std::string_view text) {
   constexpr std::size_t kShown = 60;
@@ -31,4 +31,4 @@ std::string sha256_hex(std::initializer_list<std::span<const std::byte>> parts) 
 
 std::string last_system_error() { return std::generic_category().message(errno); }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

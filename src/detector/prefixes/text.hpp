@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A user's text made safe for a message: quoted, escaped and cut short.
 std::string quote(std::string_view text);
@@ -22,4 +22,4 @@ std::string sha256_hex(std::initializer_list<std::span<const std::byte>> parts);
 /// The text of errno.
 std::string last_system_error();
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -8,10 +8,9 @@
 
 #include "detector/policy/prefix_search.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Prefix;
 using Seconds = std::chrono::duration<double>;
 
 /// The fewest prefixes that fill this one and each have one response, with its name.
@@ -30,7 +29,7 @@ Handling handling_named(std::string_view name, const ExabgpConfig& exabgp) {
   return own == exabgp.responses.end() ? Handling{} : Handling{own->first, own->second.diverts};
 }
 
-std::vector<Prefix> tracked_within(const Prefix& prefix, const ingest::PrefixTable& table) {
+std::vector<Prefix> tracked_within(const Prefix& prefix, const PrefixTable& table) {
   std::vector<Prefix> tracked;
   for (const Key key : table.keys_within(prefix)) {
     if (!table.retired(key)) {
@@ -72,17 +71,16 @@ void divert(const Prefix& prefix, const Handling& handling, const BanRules& rule
 Duration periods_over(Duration span, Duration period) { return period * ((span + period - Duration(1)) / period); }
 
 // A rule lets any burst pass that its window averages away.
-Allowance allowance_of(const detect::Rule& rule, std::uint32_t kind, const BanRules& rules) {
+Allowance allowance_of(const Rule& rule, std::uint32_t kind, const BanRules& rules) {
   return {rule.limit, std::max(rules.config->confirm, rule.window.value_or(rules.window)), kind};
 }
 
 /// As much as the rule's own periods could allow within one that long.
-detect::Rate limit_within(Duration period, const detect::Rule& rule, const BanRules& rules) {
+Rate limit_within(Duration period, const Rule& rule, const BanRules& rules) {
   return rule.limit * (Seconds(periods_over(period, allowance_of(rule, 0, rules).period)) / period);
 }
 
-Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefix, bool is_whole,
-               const BanRules& rules) {
+Terms terms_of(const Rule& rule, std::uint32_t kind, const Prefix& prefix, bool is_whole, const BanRules& rules) {
   return {.allowance = allowance_of(rule, kind, rules),
           .window = rule.window.value_or(rules.window),
           // An address that only the default route holds is a stranger's.
@@ -103,7 +101,7 @@ Terms BanRules::terms_for(const Prefix& tracked) const {
   Terms terms = terms_of(policy->rule_for(tracked), 0, tracked, is_one_victim(tracked, *policy), *this);
   // A part's limit goes by its address, since a restore may have taken away the tracked prefix that the limit is for.
   terms.of_part = [rules = *this, usual = terms.allowance.limit](const Prefix& part, Allowance wider) {
-    if (const detect::Rule own = rules.policy->rule_for(part); own.limit != usual) {
+    if (const Rule own = rules.policy->rule_for(part); own.limit != usual) {
       wider.limit = limit_within(wider.period, own, rules);
     }
     return rules.own_terms(part, wider);
@@ -111,7 +109,7 @@ Terms BanRules::terms_for(const Prefix& tracked) const {
   return terms;
 }
 
-Terms BanRules::terms_for(const TargetRule& rule, const Prefix& target) const {
+Terms BanRules::terms_for(const TargetPolicy& rule, const Prefix& target) const {
   const bool is_whole = rule.is_for_hosts ? is_one_host(target) : is_one_victim(target, *policy);
   Terms terms = terms_of(rule.rule, rule.kind, target, is_whole, *this);
   // Only packets show a flood's kinds, or which of several hosts it hits.
@@ -122,12 +120,12 @@ Terms BanRules::terms_for(const TargetRule& rule, const Prefix& target) const {
 
 OwnTerms BanRules::own_terms(const Prefix& part, const Allowance& wider) const {
   OwnTerms own{wider, wants_filters(part)};
-  for (const TargetRule* const rule : policy->targets.applying_to(part)) {
+  for (const TargetPolicy* const rule : policy->targets.applying_to(part)) {
     if (rule->kind != wider.kind || !rule->takes_for_host(part) || !is_one_host(part)) {
       continue;
     }
-    const detect::Rate limit = limit_within(wider.period, rule->rule, *this);
-    for (const auto unit : {&detect::Rate::bits_per_s, &detect::Rate::packets_per_s}) {
+    const Rate limit = limit_within(wider.period, rule->rule, *this);
+    for (const auto unit : {&Rate::bits_per_s, &Rate::packets_per_s}) {
       own.allowance.limit.*unit = limit.*unit > 0 ? limit.*unit : wider.limit.*unit;
     }
   }
@@ -135,7 +133,7 @@ OwnTerms BanRules::own_terms(const Prefix& part, const Allowance& wider) const {
 }
 
 bool BanRules::is_one_host(const Prefix& prefix) const {
-  const auto is_host = [&](const TargetRule* rule) { return rule->takes_for_host(prefix); };
+  const auto is_host = [&](const TargetPolicy* rule) { return rule->takes_for_host(prefix); };
   return prefix.length() == prefix.address().width() ||
          (std::ranges::any_of(policy->targets.applying_to(prefix), is_host) &&
           !policy->targets.has_hosts_inside(prefix) &&
@@ -185,4 +183,4 @@ Handling BanRules::handling_of(const Prefix& prefix) const {
   return parts.size() == 1 ? handling_named(parts[0].second, config->exabgp) : Handling{};
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include <ranges>
 #include <vector>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
@@ -35,14 +35,15 @@ constexpr double kSamplesKept = 2000;
 constexpr double kMostSecondsOfSamples = 60;
 
 /// Both units in seconds at the limit. A unit that has no limit has nothing.
-std::array<Load::Estimate, 2> in_seconds(const Load& load, const detect::Rate& limit) {
-  const auto scale = [](const Load::Estimate& amount, double per_s) {
-    return per_s > 0 ? Load::Estimate{amount.sum / per_s, amount.variance / (per_s * per_s)} : Load::Estimate{};
+std::array<SampledLoad::Estimate, 2> in_seconds(const SampledLoad& load, const Rate& limit) {
+  const auto scale = [](const SampledLoad::Estimate& amount, double per_s) {
+    return per_s > 0 ? SampledLoad::Estimate{amount.sum / per_s, amount.variance / (per_s * per_s)}
+                     : SampledLoad::Estimate{};
   };
   return {scale(load.packets, limit.packets_per_s), scale(load.bits, limit.bits_per_s)};
 }
 
-double weight_of(const Load::Estimate& amount) { return amount.sum > 0 ? amount.variance / amount.sum : 0; }
+double weight_of(const SampledLoad::Estimate& amount) { return amount.sum > 0 ? amount.variance / amount.sum : 0; }
 
 /// The exponent in Chernoff's bound for a Poisson count. All three are in seconds at the limit.
 double chernoff(double seen, double allowed, double weight) {
@@ -62,32 +63,32 @@ double part_after(const Span& span, Time time) {
                             : Seconds(std::max(span.end, time) - time) / std::max(span.end - span.begin, Duration(1));
 }
 
-Load Load::of(const ingest::Sample& sample) {
+SampledLoad SampledLoad::of(const Sample& sample) {
   const auto packets = static_cast<double>(sample.packets);
   const double bits = 8.0 * sample.ip_bytes;
   const double variance = packets * std::max(packets - static_cast<double>(sample.rest_of_flow) - 1, 0.0);
   return {{packets, variance}, {packets * bits, variance * bits * bits}};
 }
 
-Load& Load::operator+=(const Load& other) {
+SampledLoad& SampledLoad::operator+=(const SampledLoad& other) {
   packets = {packets.sum + other.packets.sum, packets.variance + other.packets.variance};
   bits = {bits.sum + other.bits.sum, bits.variance + other.bits.variance};
   return *this;
 }
 
-Load Load::scaled(double factor) const {
+SampledLoad SampledLoad::scaled(double factor) const {
   return {{packets.sum * factor, packets.variance * factor}, {bits.sum * factor, bits.variance * factor}};
 }
 
-Load Load::moved_by(double deviations) const {
+SampledLoad SampledLoad::moved_by(double deviations) const {
   return exactly(packets.sum + deviations * std::sqrt(packets.variance),
                  bits.sum + deviations * std::sqrt(bits.variance));
 }
 
-double Load::seconds_at(const detect::Rate& limit) const { return share_of({bits.sum, packets.sum}, limit); }
+double SampledLoad::seconds_at(const Rate& limit) const { return share_of({bits.sum, packets.sum}, limit); }
 
 // A span is chosen to start at a sample, so one sample does not count.
-double Load::surprise(const detect::Rate& limit, Duration span) const {
+double SampledLoad::surprise(const Rate& limit, Duration span) const {
   const double allowed = Seconds(span).count();
   double most = 0;
   for (const Estimate& amount : in_seconds(*this, limit)) {
@@ -99,14 +100,12 @@ double Load::surprise(const detect::Rate& limit, Duration span) const {
   return most;
 }
 
-double Load::weight(const detect::Rate& limit) const {
+double SampledLoad::weight(const Rate& limit) const {
   const auto [by_packets, by_bits] = in_seconds(*this, limit);
   return weight_of(by_packets.sum > by_bits.sum ? by_packets : by_bits);
 }
 
-detect::Rate Load::rate_over(Duration span) const {
-  return detect::Rate{bits.sum, packets.sum} * (1 / Seconds(span).count());
-}
+Rate SampledLoad::rate_over(Duration span) const { return Rate{bits.sum, packets.sum} * (1 / Seconds(span).count()); }
 
 bool Allowance::covers(const Allowance& other) const {
   const auto holds = [](double own, double others) { return own == 0 || (others > 0 && own >= others); };
@@ -114,22 +113,22 @@ bool Allowance::covers(const Allowance& other) const {
          holds(limit.packets_per_s, other.limit.packets_per_s);
 }
 
-void Evidence::add(const Span& span, Duration grain) {
+void SampleEvidence::add(const Span& span, Duration grain) {
   const auto floor = [grain](Time time) { return time - (time.time_since_epoch() % grain + grain) % grain; };
   spans_[{floor(span.begin), floor(span.end) + grain}] += span.load;
 }
 
-void Evidence::add(const Evidence& other) {
+void SampleEvidence::add(const SampleEvidence& other) {
   for (const auto& [times, load] : other.spans_) {
     spans_[times] += load;
   }
 }
 
-void Evidence::forget(Time time) {
+void SampleEvidence::forget(Time time) {
   std::erase_if(spans_, [time](const auto& span) { return span.first.second <= time; });
 }
 
-void Evidence::trim(const Allowance& allowance, Time now) {
+void SampleEvidence::trim(const Allowance& allowance, Time now) {
   const Seconds for_samples(std::min(kSamplesKept * total().weight(allowance.limit), kMostSecondsOfSamples));
   const Duration newest = spans_.empty() ? Duration() : spans_.rbegin()->first.second - spans_.rbegin()->first.first;
   const Time oldest = now - kPeriodsKept * std::max<Duration>(allowance.period, std::chrono::seconds(1)) -
@@ -143,8 +142,8 @@ void Evidence::trim(const Allowance& allowance, Time now) {
 
 // A stretch that is longer than a period can be cut into periods. If it passes all their allowances, one passed its
 // own.
-void Evidence::walk_back(Duration period, const auto& stops) const {
-  Load load;
+void SampleEvidence::walk_back(Duration period, const auto& stops) const {
+  SampledLoad load;
   Time end = Time::min();
   for (const auto& [times, part] : std::views::reverse(spans_)) {
     load += part;
@@ -156,9 +155,9 @@ void Evidence::walk_back(Duration period, const auto& stops) const {
   }
 }
 
-std::optional<Time> Evidence::proof_since(const Allowance& allowance) const {
+std::optional<Time> SampleEvidence::proof_since(const Allowance& allowance) const {
   std::optional<Time> since;
-  walk_back(allowance.period, [&](Time begin, Duration length, Duration periods, const Load& load) {
+  walk_back(allowance.period, [&](Time begin, Duration length, Duration periods, const SampledLoad& load) {
     if (load.surprise(allowance.limit, periods) >= kSurpriseOfVolume &&
         load.surprise(allowance.limit, length) >= kSurpriseOfRate) {
       since = begin;
@@ -168,17 +167,17 @@ std::optional<Time> Evidence::proof_since(const Allowance& allowance) const {
   return since;
 }
 
-detect::Rate Evidence::most_within(Duration period) const {
-  detect::Rate most;
-  walk_back(period, [&](Time, Duration, Duration periods, const Load& load) {
+Rate SampleEvidence::most_within(Duration period) const {
+  Rate most;
+  walk_back(period, [&](Time, Duration, Duration periods, const SampledLoad& load) {
     most = highest(most, load.moved_by(-kDeviationsOfVolume).rate_over(periods));
     return false;
   });
   return most;
 }
 
-std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time from, Time after,
-                                               Duration longest) const {
+std::optional<SampleEvidence::Flood> SampleEvidence::crest(const Rate& limit, Time from, Time after,
+                                                           Duration longest) const {
   std::vector<Span> spans;
   for (auto span = spans_.lower_bound({after, Time::min()}); span != spans_.end(); ++span) {
     spans.push_back({span->first.first, std::max(span->first.second, from), span->second});
@@ -186,8 +185,8 @@ std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time f
   std::ranges::stable_sort(spans, {}, &Span::end);
   std::optional<Flood> highest;
   double most = 0;
-  Load load;
-  Load since;
+  SampledLoad load;
+  SampledLoad since;
   Time begin = from;
   Seconds weighted_lags{};
   for (const Span& span : spans) {
@@ -209,12 +208,12 @@ std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time f
   return highest;
 }
 
-std::optional<Evidence::Flood> Evidence::reading(const detect::Rate& limit, Duration window) const {
+std::optional<SampleEvidence::Flood> SampleEvidence::reading(const Rate& limit, Duration window) const {
   const std::optional<Time> since = proof_since({limit, window});
   return since ? crest(limit, *since, *since, Duration::max()) : std::nullopt;
 }
 
-bool Evidence::follow(const Allowance& allowance, std::optional<Flood>& flood) {
+bool SampleEvidence::follow(const Allowance& allowance, std::optional<Flood>& flood) {
   std::optional<Flood> next;
   if (flood) {
     // A span of over twice the flood's reach is of another source.
@@ -239,20 +238,20 @@ bool Evidence::follow(const Allowance& allowance, std::optional<Flood>& flood) {
   return true;
 }
 
-bool Evidence::has_calmed(const Flood& flood, const detect::Rate& limit, Time now) const {
+bool SampleEvidence::has_calmed(const Flood& flood, const Rate& limit, Time now) const {
   const Time known = now - kUnseen - flood.lag;
-  Load load;
+  SampledLoad load;
   for (const auto& [times, part] : spans_) {
-    load += times.second <= known ? part : Load{};
+    load += times.second <= known ? part : SampledLoad{};
   }
-  Load sampled = flood.lead.load;
+  SampledLoad sampled = flood.lead.load;
   sampled += load;
   return Seconds(known - flood.last_over).count() - load.seconds_at(limit) > kSamplesForCalm * sampled.weight(limit);
 }
 
-double Evidence::excess(const detect::Rate& limit, Time now, Duration hold) const {
+double SampleEvidence::excess(const Rate& limit, Time now, Duration hold) const {
   double most = 0;
-  Load load;
+  SampledLoad load;
   for (const auto& [times, part] : std::views::reverse(spans_)) {
     load += part;
     most = std::max(most, load.seconds_at(limit) - Seconds(std::max(now - times.first - hold, hold)).count());
@@ -260,7 +259,7 @@ double Evidence::excess(const detect::Rate& limit, Time now, Duration hold) cons
   return most;
 }
 
-std::vector<Span> Evidence::spans() const {
+std::vector<Span> SampleEvidence::spans() const {
   std::vector<Span> spans;
   spans.reserve(spans_.size());
   for (const auto& [times, load] : spans_) {
@@ -270,12 +269,12 @@ std::vector<Span> Evidence::spans() const {
   return spans;
 }
 
-Load Evidence::total() const {
-  Load load;
-  for (const Load& part : std::views::values(spans_)) {
+SampledLoad SampleEvidence::total() const {
+  SampledLoad load;
+  for (const SampledLoad& part : std::views::values(spans_)) {
     load += part;
   }
   return load;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -10,13 +10,13 @@
 #include "detector/alerts/rules.hpp"
 #include "detector/packets/sampler.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A longer span is likely a flow's, whose traffic took all of it.
 inline constexpr Duration kLongestHold = std::chrono::seconds(5);
 
 /// An amount of traffic, as far as samples show it.
-struct Load {
+struct SampledLoad {
   struct Estimate {
     double sum = 0;
     /// Zero where every packet was seen.
@@ -25,32 +25,32 @@ struct Load {
   Estimate packets;
   Estimate bits;
 
-  static Load of(const ingest::Sample& sample);
+  static SampledLoad of(const Sample& sample);
   /// Of traffic that was counted, and not sampled.
-  static Load exactly(double packets, double bits) { return {{packets}, {bits}}; }
-  Load& operator+=(const Load& other);
+  static SampledLoad exactly(double packets, double bits) { return {{packets}, {bits}}; }
+  SampledLoad& operator+=(const SampledLoad& other);
   /// So much of the same traffic.
-  [[nodiscard]] Load scaled(double factor) const;
+  [[nodiscard]] SampledLoad scaled(double factor) const;
   /// With each sum raised by so many of its standard deviations.
-  [[nodiscard]] Load moved_by(double deviations) const;
+  [[nodiscard]] SampledLoad moved_by(double deviations) const;
 
   /// How long traffic at the limit would take to carry as much, in the unit that is further over.
-  [[nodiscard]] double seconds_at(const detect::Rate& limit) const;
+  [[nodiscard]] double seconds_at(const Rate& limit) const;
   /// The chance that traffic at the limit, over `span`, would give samples as heavy as these is below e to the minus
   /// this. It is zero under the limit, and infinite for exact counts above it.
-  [[nodiscard]] double surprise(const detect::Rate& limit, Duration span) const;
+  [[nodiscard]] double surprise(const Rate& limit, Duration span) const;
   /// What one sample stands for, in seconds at the limit. It is zero for exact counts.
-  [[nodiscard]] double weight(const detect::Rate& limit) const;
-  [[nodiscard]] detect::Rate rate_over(Duration span) const;
+  [[nodiscard]] double weight(const Rate& limit) const;
+  [[nodiscard]] Rate rate_over(Duration span) const;
 };
 
 /// Traffic that passed, all of it, between two times.
 struct Span {
   Time begin;
   Time end;
-  Load load;
+  SampledLoad load;
 
-  static Span of(const ingest::Sample& sample) { return {sample.since, sample.time, Load::of(sample)}; }
+  static Span of(const Sample& sample) { return {sample.since, sample.time, SampledLoad::of(sample)}; }
 };
 
 /// How long it may be until the next traffic from the span's source is known.
@@ -60,7 +60,7 @@ double part_after(const Span& span, Time time);
 
 /// The traffic that a limit allows within any one period.
 struct Allowance {
-  detect::Rate limit;
+  Rate limit;
   Duration period{};
   /// A digest of the kind of traffic that it is for, or zero for all.
   std::uint32_t kind = 0;
@@ -76,7 +76,7 @@ struct Allowance {
 
 /// The recent traffic of one address or prefix, from any ingresses and in any order. Whatever is missing only makes a
 /// proof come later.
-class Evidence {
+class SampleEvidence {
  public:
   /// What is known of a flood that has been proved.
   struct Flood {
@@ -95,7 +95,7 @@ class Evidence {
 
   /// Spans are widened to multiples of `grain`, so that those of many ingresses share their memory.
   void add(const Span& span, Duration grain);
-  void add(const Evidence& other);
+  void add(const SampleEvidence& other);
   /// For one of spans(), which is widened already.
   void add(const Span& span) { spans_[{span.begin, span.end}] += span.load; }
   /// Drops the spans that ended by `time`.
@@ -106,18 +106,18 @@ class Evidence {
   /// Whether more than the allowance surely passed within one period. It rests on the newest spans.
   [[nodiscard]] std::optional<Time> proof_since(const Allowance& allowance) const;
   /// For each unit, the most that surely passed within one period, as a rate. It rests on the newest spans.
-  [[nodiscard]] detect::Rate most_within(Duration period) const;
+  [[nodiscard]] Rate most_within(Duration period) const;
   /// The newest traffic that was surely over the limit for a `window`, which may be too little for a proof.
-  [[nodiscard]] std::optional<Flood> reading(const detect::Rate& limit, Duration window) const;
+  [[nodiscard]] std::optional<Flood> reading(const Rate& limit, Duration window) const;
   /// Moves the flood on while its traffic keeps up with the limit, or starts one on a proof. False if neither happened.
   bool follow(const Allowance& allowance, std::optional<Flood>& flood);
   /// Whether the traffic since the flood's last moment has fallen further behind the limit than chance explains.
-  [[nodiscard]] bool has_calmed(const Flood& flood, const detect::Rate& limit, Time now) const;
+  [[nodiscard]] bool has_calmed(const Flood& flood, const Rate& limit, Time now) const;
 
   /// The most by which the traffic from any moment until `now` seems to pass the limit, in seconds at the limit.
   /// Spans are taken to begin `hold` later than they say, as they do if their exporter held nothing back.
-  [[nodiscard]] double excess(const detect::Rate& limit, Time now, Duration hold = {}) const;
-  [[nodiscard]] Load total() const;
+  [[nodiscard]] double excess(const Rate& limit, Time now, Duration hold = {}) const;
+  [[nodiscard]] SampledLoad total() const;
   /// In order of their ends.
   [[nodiscard]] std::vector<Span> spans() const;
 
@@ -127,10 +127,10 @@ class Evidence {
   void walk_back(Duration period, const auto& stops) const;
   /// Where the traffic since `from` was furthest ahead of the limit, if it ever was. A span that is longer than
   /// `longest` counts only with its part since then.
-  [[nodiscard]] std::optional<Flood> crest(const detect::Rate& limit, Time from, Time after, Duration longest) const;
+  [[nodiscard]] std::optional<Flood> crest(const Rate& limit, Time from, Time after, Duration longest) const;
 
   /// By begin and end.
-  std::map<std::pair<Time, Time>, Load> spans_;
+  std::map<std::pair<Time, Time>, SampledLoad> spans_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

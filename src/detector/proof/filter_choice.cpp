@@ -10,10 +10,8 @@
 
 #include "detector/proof/findings.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Sample;
 
 constexpr Duration kLeastPatience = std::chrono::seconds(1);
 /// An estimate that is still within its noise after so many times the patience is taken as it is.
@@ -52,32 +50,32 @@ Ladder ladder_of(const Sample& packet) {
   return {{with_flags(from_port), with_flags(to_port), with_flags(any_port), from_port, to_port, any_port, {}}};
 }
 
-struct Packet {
+struct SampledPacket {
   Span span;
   Ladder ladder;
 };
 
-std::vector<Packet> parsed(std::span<const Sample> samples) {
-  std::vector<Packet> packets;
+std::vector<SampledPacket> parsed(std::span<const Sample> samples) {
+  std::vector<SampledPacket> packets;
   for (const Sample& sample : samples) {
     packets.push_back({Span::of(sample), ladder_of(sample)});
   }
   return packets;
 }
 
-std::vector<std::pair<TrafficKind, Load>> heaviest_first(const std::map<TrafficKind, Load>& sums,
-                                                         const detect::Rate& limit) {
-  std::vector<std::pair<TrafficKind, Load>> loads(sums.begin(), sums.end());
+std::vector<std::pair<TrafficKind, SampledLoad>> heaviest_first(const std::map<TrafficKind, SampledLoad>& sums,
+                                                                const Rate& limit) {
+  std::vector<std::pair<TrafficKind, SampledLoad>> loads(sums.begin(), sums.end());
   std::ranges::stable_sort(loads, std::greater(), [&](const auto& it) { return it.second.seconds_at(limit); });
   loads.resize(std::min(loads.size(), kMostSummed));
   return loads;
 }
 
 /// What each rule on one rung would drop of the packets that `counts` is true of, heaviest first.
-std::vector<std::pair<TrafficKind, Load>> loads_on(std::size_t rung, std::span<const Packet> packets,
-                                                   const detect::Rate& limit, const auto& counts) {
-  std::map<TrafficKind, Load> sums;
-  for (const Packet& packet : packets) {
+std::vector<std::pair<TrafficKind, SampledLoad>> loads_on(std::size_t rung, std::span<const SampledPacket> packets,
+                                                          const Rate& limit, const auto& counts) {
+  std::map<TrafficKind, SampledLoad> sums;
+  for (const SampledPacket& packet : packets) {
     if (counts(packet)) {
       sums[packet.ladder.at(rung)] += packet.span.load;
     }
@@ -86,14 +84,15 @@ std::vector<std::pair<TrafficKind, Load>> loads_on(std::size_t rung, std::span<c
 }
 
 /// Whether the rule's traffic passes the allowance even without that of the heaviest narrower rules.
-bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<Packet> packets, const Allowance& allowance) {
-  std::erase_if(packets, [&](const Packet& packet) { return packet.ladder.at(rung) != rule; });
+bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<SampledPacket> packets,
+               const Allowance& allowance) {
+  std::erase_if(packets, [&](const SampledPacket& packet) { return packet.ladder.at(rung) != rule; });
   std::set<TrafficKind> narrower;
   // With less traffic the proof needs a longer stretch, in which other rules may be the heaviest. Each choice is tried
   // by itself, since together they may be more rules than a victim can have.
   for (std::set<std::set<TrafficKind>> tried; tried.insert(narrower).second;) {
-    Evidence left;
-    for (const Packet& packet : packets) {
+    SampleEvidence left;
+    for (const SampledPacket& packet : packets) {
       if (std::ranges::none_of(packet.ladder, [&](const TrafficKind& it) { return narrower.contains(it); })) {
         left.add(packet.span, allowance.grain());
       }
@@ -104,7 +103,7 @@ bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<Packet> pa
     }
     narrower.clear();
     for (std::size_t lower = 0; lower < rung; ++lower) {
-      const auto loads = loads_on(lower, packets, allowance.limit, [&](const Packet& packet) {
+      const auto loads = loads_on(lower, packets, allowance.limit, [&](const SampledPacket& packet) {
         return packet.span.begin >= *since && packet.ladder.at(lower) != rule;
       });
       for (std::size_t i = 0; i < std::min(loads.size(), kMostFilters); ++i) {
@@ -115,9 +114,10 @@ bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<Packet> pa
   return true;
 }
 
-std::optional<TrafficKind> proved_rule(const std::vector<Packet>& packets, const Allowance& allowance) {
+std::optional<TrafficKind> proved_rule(const std::vector<SampledPacket>& packets, const Allowance& allowance) {
   for (std::size_t rung = 0; rung < FilterChoice::kRungs; ++rung) {
-    for (const auto& [rule, load] : loads_on(rung, packets, allowance.limit, [](const Packet&) { return true; })) {
+    for (const auto& [rule, load] :
+         loads_on(rung, packets, allowance.limit, [](const SampledPacket&) { return true; })) {
       if (load.surprise(allowance.limit, allowance.period) > 0 && is_needed(rung, rule, packets, allowance)) {
         return rule;
       }
@@ -127,13 +127,13 @@ std::optional<TrafficKind> proved_rule(const std::vector<Packet>& packets, const
 }
 
 /// The narrowest rule for over half of the traffic that passed twice the allowance, which is more than clients send.
-std::optional<TrafficKind> majority_rule(std::span<const Packet> packets, const Evidence& all,
+std::optional<TrafficKind> majority_rule(std::span<const SampledPacket> packets, const SampleEvidence& all,
                                          const Allowance& allowance) {
   const std::optional<Time> since = all.proof_since({allowance.limit * 2, allowance.period});
   if (!since) {
     return std::nullopt;
   }
-  const auto is_of_proof = [&](const Packet& packet) { return packet.span.begin >= *since; };
+  const auto is_of_proof = [&](const SampledPacket& packet) { return packet.span.begin >= *since; };
   const auto whole = loads_on(FilterChoice::kRungs - 1, packets, allowance.limit, is_of_proof);
   for (std::size_t rung = 0; rung < FilterChoice::kRungs && !whole.empty(); ++rung) {
     const auto [rule, load] = loads_on(rung, packets, allowance.limit, is_of_proof).front();
@@ -177,8 +177,8 @@ void FilterChoice::hear(const Sample& packet) {
     return;
   }
   for (std::size_t rung = 0; const TrafficKind& rule : ladder_of(packet)) {
-    std::map<TrafficKind, Load>& sums = since_proof_.at(rung++);
-    sums[rule] += Load::of(packet);
+    std::map<TrafficKind, SampledLoad>& sums = since_proof_.at(rung++);
+    sums[rule] += SampledLoad::of(packet);
     if (sums.size() > 2 * kMostSummed) {
       const auto heaviest = heaviest_first(sums, allowance_.limit);
       sums = {heaviest.begin(), heaviest.end()};
@@ -210,7 +210,7 @@ void FilterChoice::drop(const TrafficKind& rule) {
 
 std::optional<TrafficKind> FilterChoice::estimated_rule(Time now) const {
   // After a short flood, clients that are near the limit keep the victim's from seeming over for a good while.
-  Evidence later = rest_;
+  SampleEvidence later = rest_;
   later.forget(*rest_proved_ + patience_ * 3 / 4);
   if (now - *rest_proved_ < patience_ || packets_.empty() ||
       !later.proof_since({allowance_.limit, allowance_.period / 4})) {
@@ -219,8 +219,8 @@ std::optional<TrafficKind> FilterChoice::estimated_rule(Time now) const {
   const bool is_final = now - *rest_proved_ > kMostPatiences * patience_;
   const double deviations = is_final ? 0 : kDeviationsOfEstimate;
   const std::chrono::duration<double> length = std::ranges::max(packets_, {}, &Sample::time).time - *rest_proved_;
-  const auto times_limit = [&](const Load& load) { return load.seconds_at(allowance_.limit) / length.count(); };
-  for (const std::map<TrafficKind, Load>& sums : since_proof_) {
+  const auto times_limit = [&](const SampledLoad& load) { return load.seconds_at(allowance_.limit) / length.count(); };
+  for (const std::map<TrafficKind, SampledLoad>& sums : since_proof_) {
     const auto loads = heaviest_first(sums, allowance_.limit);
     if (!loads.empty() && times_limit(loads[0].second.moved_by(deviations)) > kMarginOfEstimate) {
       return times_limit(loads[0].second.moved_by(-deviations)) > 1 ? std::optional(loads[0].first) : std::nullopt;
@@ -240,7 +240,7 @@ void FilterChoice::review(Time now, Duration linger) {
   rest_.trim(allowance_, now);
   while (is_open() || rest_.proof_since(allowance_)) {
     rest_proved_ = rest_proved_.value_or(now);
-    const std::vector<Packet> packets = parsed(packets_);
+    const std::vector<SampledPacket> packets = parsed(packets_);
     std::optional<TrafficKind> rule = proved_rule(packets, allowance_);
     rule = rule ? rule : estimated_rule(now);
     if (!rule) {
@@ -277,4 +277,4 @@ void FilterChoice::conclude() {
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/policy/traffic_kind.hpp"
 #include "detector/proof/evidence.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// For each filter, until when its kind of traffic is known to have been part of the flood.
 using FilterTimes = std::map<TrafficKind, Time>;
@@ -25,10 +25,10 @@ class FilterChoice {
   static constexpr std::size_t kRungs = 7;
 
   /// `packets` are the victim's that have been heard so far, if any. Its traffic was proved at `now`.
-  FilterChoice(const Allowance& allowance, std::span<const ingest::Sample> packets, Time now);
+  FilterChoice(const Allowance& allowance, std::span<const Sample> packets, Time now);
 
   /// Each later packet, once.
-  void hear(const ingest::Sample& packet);
+  void hear(const Sample& packet);
   /// Call it whenever the victim's flood has moved on. A rule goes once that has gone on for `linger` without its kind.
   void review(Time now, Duration linger);
   /// The flood is over, so waiting would show no more. Without this, pulses of light kinds would never be dropped.
@@ -60,13 +60,13 @@ class FilterChoice {
   std::map<TrafficKind, Span> dropped_;
   bool is_blackhole_ = false;
   /// The traffic that no rule drops: a sample of its recent packets, their sums, and since when those are a proof.
-  std::vector<ingest::Sample> packets_;
-  Evidence rest_;
+  std::vector<Sample> packets_;
+  SampleEvidence rest_;
   std::optional<Time> rest_proved_;
   /// What the heaviest rules of each width would have dropped since then.
-  std::array<std::map<TrafficKind, Load>, kRungs> since_proof_;
+  std::array<std::map<TrafficKind, SampledLoad>, kRungs> since_proof_;
   /// What to drop if the flood ends before a rule is proved.
   std::optional<TrafficKind> last_resort_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

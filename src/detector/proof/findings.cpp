@@ -9,11 +9,9 @@
 
 #include "detector/proof/rate_curve.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Address;
-using ingest::Sample;
 using Seconds = std::chrono::duration<double>;
 
 constexpr double kFloodLevel = 0.8;
@@ -55,33 +53,31 @@ struct Part {
   std::size_t samples = 0;
 };
 
-Load load_of(std::span<const Sample> samples) {
-  Load load;
+SampledLoad load_of(std::span<const Sample> samples) {
+  SampledLoad load;
   for (const Sample& sample : samples) {
-    load += Load::of(sample);
+    load += SampledLoad::of(sample);
   }
   return load;
 }
 
 /// New rules may have taken the limit away, and traffic must still weigh something.
-detect::Rate weighing_by(const detect::Rate& limit) {
-  return limit != detect::Rate{} ? limit : detect::Rate{.packets_per_s = 1};
-}
+Rate weighing_by(const Rate& limit) { return limit != Rate{} ? limit : Rate{.packets_per_s = 1}; }
 
 /// The limit in the one unit in which the samples are further over it.
-detect::Rate tighter_unit(std::span<const Sample> samples, const detect::Rate& limit) {
-  const Load load = load_of(samples);
-  const detect::Rate bits{.bits_per_s = limit.bits_per_s};
-  const detect::Rate packets{.packets_per_s = limit.packets_per_s};
+Rate tighter_unit(std::span<const Sample> samples, const Rate& limit) {
+  const SampledLoad load = load_of(samples);
+  const Rate bits{.bits_per_s = limit.bits_per_s};
+  const Rate packets{.packets_per_s = limit.packets_per_s};
   return load.seconds_at(bits) > load.seconds_at(packets) ? bits : packets;
 }
 
-std::vector<Seen> weigh(std::span<const Sample> samples, const detect::Rate& limit) {
-  const detect::Rate unit = tighter_unit(samples, limit);
+std::vector<Seen> weigh(std::span<const Sample> samples, const Rate& limit) {
+  const Rate unit = tighter_unit(samples, limit);
   std::vector<Seen> seen;
   for (const Sample& sample : samples) {
-    const ingest::Packet packet = parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes);
-    seen.push_back({packet.destination, TrafficKind::of(sample.fields), Load::of(sample).seconds_at(unit),
+    const Packet packet = parse_packet(Link::kRawIp, sample.captured(), sample.ip_bytes);
+    seen.push_back({packet.destination, TrafficKind::of(sample.fields), SampledLoad::of(sample).seconds_at(unit),
                     std::size_t{1} + sample.rest_of_flow, packet.source});
   }
   return seen;
@@ -116,7 +112,7 @@ void blur(std::vector<Seen>& seen, Field TrafficKind::* field, double least) {
   }
 }
 
-std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::Rate& limit) {
+std::vector<KindShare> kinds_of(std::span<const Sample> samples, const Rate& limit) {
   std::vector<Seen> seen = weigh(samples, limit);
   const double total = load_of(samples).seconds_at(limit);
   std::ranges::for_each(seen, [](Seen& one) { one.kind.destination_port.reset(); });
@@ -139,8 +135,7 @@ std::vector<SourceShare> sources_of(std::vector<Seen> seen, double total) {
   std::vector<SourceShare> sources;
   for (const auto& [ipv4_length, ipv6_length] : {std::pair(32U, 128U), {24U, 48U}, {16U, 32U}}) {
     for (auto first = seen.begin(); first != seen.end();) {
-      const ingest::Prefix prefix(first->source,
-                                  first->source.family == ingest::Family::kIpv4 ? ipv4_length : ipv6_length);
+      const Prefix prefix(first->source, first->source.family == Family::kIpv4 ? ipv4_length : ipv6_length);
       auto end = first;
       double load = 0;
       for (; end != seen.end() && prefix.contains(end->source); ++end) {
@@ -159,10 +154,10 @@ std::vector<SourceShare> sources_of(std::vector<Seen> seen, double total) {
 }
 
 /// The time that the flood's traffic took, less the lulls that it has no samples of.
-double busy_seconds(std::span<const Sample> flood, const detect::Rate& limit) {
+double busy_seconds(std::span<const Sample> flood, const Rate& limit) {
   double seconds = Seconds(usual_interval(flood)).count();
   for (std::size_t i = 1; i < flood.size(); ++i) {
-    const double longest = (kSamplesInWindow * Load::of(flood[i]).seconds_at(limit)) +
+    const double longest = (kSamplesInWindow * SampledLoad::of(flood[i]).seconds_at(limit)) +
                            Seconds(std::max(flood[i].time - flood[i].since, kShortestOnset)).count();
     seconds += std::min(Seconds(flood[i].time - flood[i - 1].time).count(), longest);
   }
@@ -170,9 +165,9 @@ double busy_seconds(std::span<const Sample> flood, const detect::Rate& limit) {
 }
 
 /// Drops the hosts that have kept their usual traffic, if the others have most of the rise.
-void drop_bystanders(std::vector<std::pair<Address, Part>>& hosts, std::span<const Sample> flood,
-                     const detect::Rate& limit, const UsualTraffic& usual) {
-  const detect::Rate unit = tighter_unit(flood, limit);
+void drop_bystanders(std::vector<std::pair<Address, Part>>& hosts, std::span<const Sample> flood, const Rate& limit,
+                     const UsualTraffic& usual) {
+  const Rate unit = tighter_unit(flood, limit);
   const double seconds = busy_seconds(flood, limit);
   const auto usual_load = [&](const Address& address) {
     const auto found = usual.busiest.find(address);
@@ -200,26 +195,26 @@ void drop_bystanders(std::vector<std::pair<Address, Part>>& hosts, std::span<con
 UsualTraffic UsualTraffic::of(std::span<const Sample> samples, Time until) {
   const Duration length = until - samples.front().time;
   UsualTraffic usual{load_of(samples).rate_over(length)};
-  std::map<Address, Load> loads;
+  std::map<Address, SampledLoad> loads;
   for (const Sample& sample : samples) {
-    loads[sample.destination()] += Load::of(sample);
+    loads[sample.destination()] += SampledLoad::of(sample);
   }
   for (const auto& [address, load] : loads) {
-    if (const detect::Rate rate = load.rate_over(length); share_of(rate, usual.total) >= kLeastShownField) {
+    if (const Rate rate = load.rate_over(length); share_of(rate, usual.total) >= kLeastShownField) {
       usual.busiest[address] = rate;
     }
   }
   return usual;
 }
 
-void thin(std::vector<Sample>& samples, std::size_t most, const detect::Rate& limit) {
+void thin(std::vector<Sample>& samples, std::size_t most, const Rate& limit) {
   if (samples.size() <= most) {
     return;
   }
   // Equal samples must be thinned alike at every actor.
   std::minstd_rand random(samples.size());
   const auto chance = [&random] { return std::uniform_real_distribution<>()(random); };
-  const auto weight_of = [unit = weighing_by(limit)](const Sample& it) { return Load::of(it).seconds_at(unit); };
+  const auto weight_of = [unit = weighing_by(limit)](const Sample& it) { return SampledLoad::of(it).seconds_at(unit); };
   std::ranges::stable_sort(samples, {}, &Sample::time);
   double step = 0;
   for (const Sample& sample : samples) {
@@ -262,9 +257,9 @@ bool is_flow(const Sample& sample) {
 
 bool is_dated_flow(const Sample& sample) { return is_flow(sample) && sample.time - sample.since < kLongestInterval; }
 
-Span passage_of(const Sample& sample) { return {sample.since, sample.time - sample.delay, Load::of(sample)}; }
+Span passage_of(const Sample& sample) { return {sample.since, sample.time - sample.delay, SampledLoad::of(sample)}; }
 
-std::optional<std::vector<Sample>> with_flows_cut(std::span<const Sample> samples, const detect::Rate& limit) {
+std::optional<std::vector<Sample>> with_flows_cut(std::span<const Sample> samples, const Rate& limit) {
   if (std::ranges::none_of(samples, is_dated_flow) || std::ranges::all_of(samples, is_dated_flow)) {
     return std::nullopt;
   }
@@ -294,16 +289,15 @@ std::optional<std::vector<Sample>> with_flows_cut(std::span<const Sample> sample
 }
 
 // Kadane's search for the best run. A flood in either unit must be found, whatever came before it in the other.
-std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::Rate& limit) {
+std::span<const Sample> flood_in(std::span<const Sample> samples, const Rate& limit) {
   std::span<const Sample> best;
   double most = 0;
-  for (const detect::Rate& unit :
-       {detect::Rate{.bits_per_s = limit.bits_per_s}, {.packets_per_s = limit.packets_per_s}}) {
+  for (const Rate& unit : {Rate{.bits_per_s = limit.bits_per_s}, {.packets_per_s = limit.packets_per_s}}) {
     double excess = 0;
     for (std::size_t first = 0, i = 0; i < samples.size(); ++i) {
       excess -= i == 0 ? 0 : kFloodLevel * Seconds(samples[i].time - samples[i - 1].time).count();
       first = excess < 0 ? i : first;
-      excess = std::max(excess, 0.0) + Load::of(samples[i]).seconds_at(unit);
+      excess = std::max(excess, 0.0) + SampledLoad::of(samples[i]).seconds_at(unit);
       if (excess > most) {
         most = excess;
         best = samples.subspan(first, i + 1 - first);
@@ -313,19 +307,19 @@ std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::
   return best;
 }
 
-bool is_sure_flood(const Span& traffic, const detect::Rate& limit, Duration window) {
+bool is_sure_flood(const Span& traffic, const Rate& limit, Duration window) {
   return traffic.load.surprise(limit, std::max(traffic.end - traffic.begin + kShortestSureFlood, window)) >=
          kSurpriseOfSureFlood;
 }
 
 // The likelihood of a Poisson count, against one at the limit.
-std::span<const Sample> since_onset(std::span<const Sample> samples, const detect::Rate& limit) {
+std::span<const Sample> since_onset(std::span<const Sample> samples, const Rate& limit) {
   const Duration interval = std::max<Duration>(usual_interval(samples), kShortestOnset);
   std::span<const Sample> best = samples;
   double most = 0;
-  Load load;
+  SampledLoad load;
   for (std::size_t i = samples.size(); i-- > 0;) {
-    const double seen = (load += Load::of(samples[i])).seconds_at(limit);
+    const double seen = (load += SampledLoad::of(samples[i])).seconds_at(limit);
     const double allowed = Seconds(samples.back().time - samples[i].time + interval).count();
     if (const double likelihood = seen * std::log(seen / allowed) - seen + allowed;
         seen > allowed && likelihood > most) {
@@ -342,7 +336,7 @@ Span span_of(std::span<const Sample> flood) {
 }
 
 // The first tick only marks the start, because the flood began at some point inside it.
-std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_until) {
+std::optional<Rate> rate_of(std::span<const Sample> flood, Time heard_until) {
   const auto first = std::ranges::upper_bound(flood, flood.front().time, {}, &Sample::time);
   const std::span<const Sample> timed(first,
                                       std::ranges::upper_bound(first, flood.end(), heard_until, {}, &Sample::time));
@@ -355,8 +349,8 @@ std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_un
   std::vector<Span> spans;
   std::ranges::transform(timed, std::back_inserter(spans), Span::of);
   std::ranges::sort(spans, std::greater(), &Span::begin);
-  detect::Rate least;
-  Load load;
+  Rate least;
+  SampledLoad load;
   for (const Span& span : spans) {
     least = highest(least, (load += span.load).rate_over(end - std::min(begin, span.begin)));
   }
@@ -368,16 +362,16 @@ std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_un
   }
   // A batch can hold traffic from before the first arrival, so the lighter half gives the rate.
   const auto middle = std::ranges::upper_bound(timed, begin + (end - begin) / 2, {}, &Sample::time);
-  const detect::Rate early = load_of({timed.begin(), std::ranges::upper_bound(timed, middle->time, {}, &Sample::time)})
-                                 .rate_over(middle->time - begin);
-  const detect::Rate late =
+  const Rate early = load_of({timed.begin(), std::ranges::upper_bound(timed, middle->time, {}, &Sample::time)})
+                         .rate_over(middle->time - begin);
+  const Rate late =
       load_of({middle, timed.end()}).rate_over(end - (middle == timed.begin() ? begin : std::prev(middle)->time));
   return highest(least, early.packets_per_s < late.packets_per_s ? early : late);
 }
 
-Findings describe(std::span<const Sample> flood, const detect::Rate& by, const std::set<Address>& victims,
+Findings describe(std::span<const Sample> flood, const Rate& by, const std::set<Address>& victims,
                   const UsualTraffic& usual) {
-  const detect::Rate limit = weighing_by(by);
+  const Rate limit = weighing_by(by);
   const std::optional<std::vector<Sample>> cut = with_flows_cut(flood, limit);
   flood = cut ? std::span(*cut) : flood;
   const Span span = span_of(flood);
@@ -406,4 +400,4 @@ Findings describe(std::span<const Sample> flood, const detect::Rate& by, const s
   return findings;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

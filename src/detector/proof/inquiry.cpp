@@ -5,12 +5,9 @@
 #include <ranges>
 #include <utility>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
-using ingest::Address;
-using ingest::Prefix;
-using ingest::Sample;
 using std::chrono::milliseconds;
 using Seconds = std::chrono::duration<double>;
 
@@ -39,7 +36,7 @@ std::vector<Sample> filtered(std::span<const Sample> samples, const auto& keeps)
 
 }  // namespace
 
-Inquiry::Inquiry(const std::optional<Prefix>& tracked, const Terms& terms, const detect::Alert& alert)
+Inquiry::Inquiry(const std::optional<Prefix>& tracked, const Terms& terms, const Alert& alert)
     : tracked_(tracked), started_(alert.started) {
   set_terms(terms);
   whole_.flood = {.last_over = started_};
@@ -151,7 +148,7 @@ void Inquiry::flagged(Time time) {
 }
 
 std::vector<Conviction> Inquiry::judge(const Look& look) {
-  const detect::Rate& limit = terms_.allowance.limit;
+  const Rate& limit = terms_.allowance.limit;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
   hold_ = usual_interval(samples_);
   looked_ = look.now;
@@ -189,7 +186,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
 }
 
 bool Inquiry::is_near_proof(const Suspect& suspect) const {
-  const detect::Rate& limit = suspect.terms.allowance.limit;
+  const Rate& limit = suspect.terms.allowance.limit;
   return !suspect.flood &&
          suspect.evidence.excess(limit, looked_) > kNearProof * Seconds(terms_.allowance.period).count() &&
          suspect.evidence.total().surprise(limit, grain()) > kSurpriseOfHurry;
@@ -204,7 +201,7 @@ void Inquiry::judge_address(const Address& address, Suspect& suspect) {
   }
 }
 
-detect::Alert Inquiry::alert_for(const Conviction& conviction, detect::Alert alert) const {
+Alert Inquiry::alert_for(const Conviction& conviction, Alert alert) const {
   const auto found = addresses_.find(conviction.prefix.address());
   if (found != addresses_.end() && is_one_address(conviction.prefix) && conviction.prefix != tracked_) {
     alert.started = std::max(alert.started, found->second.began);
@@ -237,11 +234,11 @@ void Inquiry::judge_counts(Time known) {
     const bool is_compared = sums_.front().begin >= compared_from_;
     if (sums_.front().begin >= gap_until_ && !terms_.has_allowed_part && (is_compared || counts_.flood)) {
       counts_.evidence.add(sums_.front(), grain());
-      counted_ += is_compared ? sums_.front().load : Load{};
+      counted_ += is_compared ? sums_.front().load : SampledLoad{};
     }
   }
-  const detect::Rate& limit = terms_.allowance.limit;
-  const double one_stride = Load::exactly(1, 8 * 1500).seconds_at(limit) * (stride_ - 1);
+  const Rate& limit = terms_.allowance.limit;
+  const double one_stride = SampledLoad::exactly(1, 8 * 1500).seconds_at(limit) * (stride_ - 1);
   const bool lack_packets =
       counted_.seconds_at(limit) > 2 * sampled_.seconds_at(limit) + kStridesNeverMissed * one_stride;
   // A flood is followed even while packets speak for it. Its counts would else pile up, and put off its calm.
@@ -274,12 +271,12 @@ void Inquiry::report_counts(Time known, std::vector<Conviction>& convictions) {
 }
 
 void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) {
-  const detect::Rate& limit = suspect.terms.allowance.limit;
+  const Rate& limit = suspect.terms.allowance.limit;
   if (!suspect.conviction) {
     const std::span<const Sample> stretch = since_onset(packets, limit);
     // Packets date a flood to the tick, while the spans of its proof reach back into the traffic before it.
     const Span& lead = suspect.flood->lead;
-    detect::Rate rate = lead.load.rate_over(lead.end - lead.begin);
+    Rate rate = lead.load.rate_over(lead.end - lead.begin);
     if (!stretch.empty()) {
       rate = highest(rate, rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate)));
     }
@@ -336,7 +333,7 @@ void Inquiry::choose_after_exemption(Suspect& suspect, std::span<const Sample> p
 void Inquiry::report(Suspect& suspect, const Prefix& prefix, Time now, std::vector<Conviction>& convictions) {
   if (!suspect.conviction) {
     const Allowance& allowance = suspect.terms.allowance;
-    if (const std::optional<Evidence::Flood> reading = suspect.evidence.reading(allowance.limit, terms_.window)) {
+    if (const std::optional<SampleEvidence::Flood> reading = suspect.evidence.reading(allowance.limit, terms_.window)) {
       readings_.push_back({.prefix = prefix,
                            .rate = reading->lead.load.rate_over(reading->lead.end - reading->lead.begin),
                            .passed = allowance,
@@ -396,4 +393,4 @@ void Inquiry::make_room(const Look& look) {
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

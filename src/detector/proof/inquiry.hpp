@@ -16,13 +16,13 @@
 #include "detector/proof/findings.hpp"
 #include "detector/proof/verdict.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// What one ingress has seen of a tracked prefix in some of its ticks.
 struct SampledTraffic {
   struct Share {
     /// Empty for the sum of the addresses that were too light to list.
-    std::optional<ingest::Address> address;
+    std::optional<Address> address;
     Span span;
     /// As in Sample.
     Duration delay{};
@@ -30,7 +30,7 @@ struct SampledTraffic {
   /// Together they are all the traffic that it sampled, and none of it is in another piece.
   std::vector<Share> shares;
   /// Some packets, which stand for that same traffic.
-  std::vector<ingest::Sample> samples;
+  std::vector<Sample> samples;
   /// The largest stride of its sampler meanwhile.
   std::uint32_t stride = 1;
   /// The shares lack traffic that the meters may have: they were cut too late, or the time or source is in doubt.
@@ -69,10 +69,11 @@ struct Terms {
   /// The longest between any two regions. News of traffic may come that much later, and its packets later still.
   Duration round_trip{};
   /// It is given `allowance`.
-  std::function<OwnTerms(const ingest::Prefix&, const Allowance&)> of_part =
-      [](const ingest::Prefix&, const Allowance& wider) { return OwnTerms{wider}; };
+  std::function<OwnTerms(const Prefix&, const Allowance&)> of_part = [](const Prefix&, const Allowance& wider) {
+    return OwnTerms{wider};
+  };
   /// When the last exemption of a part ends. Its filters are chosen anew from the traffic after that.
-  std::function<Time(const ingest::Prefix&)> exempt_until = [](const ingest::Prefix&) { return Time::min(); };
+  std::function<Time(const Prefix&)> exempt_until = [](const Prefix&) { return Time::min(); };
 };
 
 /// An ingress learns of the flag, opens a connection and sends its packets. The first time, it does so twice.
@@ -81,9 +82,9 @@ inline constexpr int kTripsOfPackets = 6;
 class Inquiry {
  public:
   /// `alert` is the first of the attack on `tracked`, which is empty for a group's sum.
-  Inquiry(const std::optional<ingest::Prefix>& tracked, const Terms& terms, const detect::Alert& alert);
+  Inquiry(const std::optional<Prefix>& tracked, const Terms& terms, const Alert& alert);
 
-  [[nodiscard]] const std::optional<ingest::Prefix>& tracked() const { return tracked_; }
+  [[nodiscard]] const std::optional<Prefix>& tracked() const { return tracked_; }
   [[nodiscard]] const Terms& terms() const { return terms_; }
   /// Under a larger allowance, or once it may have filters, each flood must be proved anew.
   void set_terms(const Terms& terms);
@@ -114,11 +115,11 @@ class Inquiry {
   void make_room(const Look& look);
 
   /// `alert` with the figures of the convicted address's own flood.
-  [[nodiscard]] detect::Alert alert_for(const Conviction& conviction, detect::Alert alert) const;
+  [[nodiscard]] Alert alert_for(const Conviction& conviction, Alert alert) const;
   /// An address is well on its way to a proof, so the next look should come soon.
   [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
   /// Whether the address has a flood that is proved.
-  [[nodiscard]] bool is_victim(const ingest::Address& address) const;
+  [[nodiscard]] bool is_victim(const Address& address) const;
   /// As of the last judge(): traffic that could lead to a ban keeps up with the limit.
   [[nodiscard]] bool has_suspect() const { return has_suspect_; }
   /// As of the last judge(): nothing is lasting, and the prefix as a whole is under its limit.
@@ -128,26 +129,26 @@ class Inquiry {
  private:
   struct Suspect {
     OwnTerms terms;
-    Evidence evidence;
-    std::optional<Evidence::Flood> flood;
+    SampleEvidence evidence;
+    std::optional<SampleEvidence::Flood> flood;
     std::optional<Conviction> conviction;
     /// The traffic that has moved its flood on, and the choice of its filters if it may have any.
-    Evidence proof;
+    SampleEvidence proof;
     std::optional<FilterChoice> choice;
     Time chosen_from;
-    detect::IngressLoads carried;
+    IngressLoads carried;
     /// About when its flood began.
     Time began;
     /// When its last flood was last over the limit.
     std::optional<Time> last_over;
   };
 
-  [[nodiscard]] OwnTerms terms_of(const ingest::Prefix& part) const { return terms_.of_part(part, terms_.allowance); }
-  Suspect& suspect_at(const ingest::Address& address);
+  [[nodiscard]] OwnTerms terms_of(const Prefix& part) const { return terms_.of_part(part, terms_.allowance); }
+  Suspect& suspect_at(const Address& address);
   /// Gives the packet to the choices of filters that it bears on.
-  void choose_by(const ingest::Sample& packet);
+  void choose_by(const Sample& packet);
   [[nodiscard]] bool is_near_proof(const Suspect& suspect) const;
-  void judge_address(const ingest::Address& address, Suspect& suspect);
+  void judge_address(const Address& address, Suspect& suspect);
   /// Whether all of its traffic together can lead to a ban.
   [[nodiscard]] bool judges_all() const;
   void judge_counts(Time known);
@@ -155,12 +156,12 @@ class Inquiry {
   void report_counts(Time known, std::vector<Conviction>& convictions);
   void judge_all(Time known, std::vector<Conviction>& convictions);
   /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
-  void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets);
-  void choose_after_exemption(Suspect& suspect, std::span<const ingest::Sample> packets);
-  void report(Suspect& suspect, const ingest::Prefix& prefix, Time now, std::vector<Conviction>& convictions);
+  void convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets);
+  void choose_after_exemption(Suspect& suspect, std::span<const Sample> packets);
+  void report(Suspect& suspect, const Prefix& prefix, Time now, std::vector<Conviction>& convictions);
   [[nodiscard]] Duration grain() const { return terms_.allowance.grain(); }
 
-  std::optional<ingest::Prefix> tracked_;
+  std::optional<Prefix> tracked_;
   Terms terms_;
   Time started_;
   Time looked_;
@@ -169,7 +170,7 @@ class Inquiry {
   Duration hold_{};
 
   Suspect whole_;
-  std::map<ingest::Address, Suspect> addresses_;
+  std::map<Address, Suspect> addresses_;
   /// All the traffic, where that is one victim's or a sum's. Unlike `whole_`, it has a flood only once that is proved.
   Suspect all_;
   /// The traffic by the meters, which also have what was published with no packets.
@@ -186,8 +187,8 @@ class Inquiry {
   Time claims_until_;
   /// These four tell whether packets account for the counts. They begin anew when a flood of packets has ended.
   Time compared_from_;
-  Load counted_;
-  Load sampled_;
+  SampledLoad counted_;
+  SampledLoad sampled_;
   std::uint32_t stride_ = 1;
   /// The counts have a flood that no packets account for, and had one at the look before.
   bool counts_speak_ = false;
@@ -195,7 +196,7 @@ class Inquiry {
   std::vector<Conviction> readings_;
 
   /// The newest, in order of time after a judge().
-  std::vector<ingest::Sample> samples_;
+  std::vector<Sample> samples_;
   /// When the samples last showed the prefix over the limit.
   Time reported_;
   bool in_a_hurry_ = false;
@@ -203,4 +204,4 @@ class Inquiry {
   bool is_calm_ = false;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 void PastRules::note_replaced(Policy policy, ActionConfig config, Time now) {
   constexpr std::size_t kMostKept = 4;
@@ -15,11 +15,11 @@ void PastRules::note_replaced(Policy policy, ActionConfig config, Time now) {
 }
 
 // A flow record may be dated a whole timeout after its flood's end, so only the start of a proof shows its time.
-bool PastRules::allow(const Conviction& flood, const std::string& group, const ingest::PrefixTable& table) const {
+bool PastRules::allow(const Conviction& flood, const std::string& group, const PrefixTable& table) const {
   const auto forbade = [&](const Past& past) {
     return flood.proved_from < past.until && BanRules{&past.policy, &past.config, &table}.spare(flood.prefix, group);
   };
   return flood.last_over >= known_from_ && std::ranges::none_of(past_, forbade);
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

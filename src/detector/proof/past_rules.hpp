@@ -7,7 +7,7 @@
 #include "detector/proof/ban_rules.hpp"
 #include "detector/proof/verdict.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// A proof can come long after its traffic. It starts a ban only if the rules of that traffic's time allowed one too.
 class PastRules {
@@ -18,7 +18,7 @@ class PastRules {
   /// These have been in force until now.
   void note_replaced(Policy policy, ActionConfig config, Time now);
   /// `group` is that of a flood on a sum.
-  [[nodiscard]] bool allow(const Conviction& flood, const std::string& group, const ingest::PrefixTable& table) const;
+  [[nodiscard]] bool allow(const Conviction& flood, const std::string& group, const PrefixTable& table) const;
 
  private:
   struct Past {
@@ -32,4 +32,4 @@ class PastRules {
   std::deque<Past> past_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

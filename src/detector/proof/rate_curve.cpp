@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
@@ -55,7 +55,7 @@ RateCurve RateCurve::without_seams() const {
   }
   // One more than the steps that a seam can touch.
   const std::size_t width = std::min<std::size_t>((seam_ / length_) + 3, steps_.size());
-  for (const auto unit : {&Load::packets, &Load::bits}) {
+  for (const auto unit : {&SampledLoad::packets, &SampledLoad::bits}) {
     const auto amount = [unit](const Step& step) { return (step.load.*unit).sum; };
     for (Step& step : curve.steps_) {
       (step.load.*unit).sum -= (step.early.*unit).sum;
@@ -77,7 +77,7 @@ void RateCurve::subtract(const RateCurve& other) {
   }
   for (const auto& [begin, end, load] : other.steps()) {
     if (const std::int64_t number = number_of(begin); number >= first_ && number <= last()) {
-      Load& own = steps_[number - first_].load;
+      SampledLoad& own = steps_[number - first_].load;
       own = {{std::max(own.packets.sum - load.packets.sum, 0.0), own.packets.variance + load.packets.variance},
              {std::max(own.bits.sum - load.bits.sum, 0.0), own.bits.variance + load.bits.variance}};
     }
@@ -117,17 +117,17 @@ std::vector<Span> RateCurve::steps() const {
   return spans;
 }
 
-Load RateCurve::total() const {
-  Load total;
+SampledLoad RateCurve::total() const {
+  SampledLoad total;
   for (const auto& [load, early] : steps_) {
     total += load;
   }
   return total;
 }
 
-detect::Rate RateCurve::peak() const {
+Rate RateCurve::peak() const {
   RateCurve curve = without_seams();
-  detect::Rate peak = curve.highest_step(-kDeviationsOfPeak);
+  Rate peak = curve.highest_step(-kDeviationsOfPeak);
   while (curve.steps_.size() > 2) {
     curve.halve();
     peak = highest(peak, curve.highest_step(-kDeviationsOfPeak));
@@ -135,15 +135,15 @@ detect::Rate RateCurve::peak() const {
   return peak;
 }
 
-detect::Rate RateCurve::highest_step(double deviations) const {
-  detect::Rate peak;
+Rate RateCurve::highest_step(double deviations) const {
+  Rate peak;
   for (const auto& [load, early] : steps_) {
     peak = highest(peak, load.moved_by(deviations).rate_over(length_));
   }
   return peak;
 }
 
-std::optional<Span> RateCurve::flood(const detect::Rate& limit) const {
+std::optional<Span> RateCurve::flood(const Rate& limit) const {
   std::optional<Span> best;
   double most = 0;
   Span run{Time(first_ * length_)};
@@ -160,7 +160,7 @@ std::optional<Span> RateCurve::flood(const detect::Rate& limit) const {
   return best;
 }
 
-std::vector<Span> RateCurve::inner_steps(const detect::Rate& limit, Time until) const {
+std::vector<Span> RateCurve::inner_steps(const Rate& limit, Time until) const {
   const std::vector<Span> all = without_seams().steps();
   const auto is_over = [&](const Span& step) { return step.load.seconds_at(limit) > Seconds(length_).count(); };
   std::vector<Span> inner;
@@ -193,4 +193,4 @@ void RateCurve::halve() {
   length_ *= 2;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 
 #include "detector/proof/evidence.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Its steps are equally long, and double in length whenever there would be too many.
 class RateCurve {
@@ -28,22 +28,22 @@ class RateCurve {
   [[nodiscard]] std::vector<Span> steps() const;
   [[nodiscard]] Duration step() const { return length_; }
   [[nodiscard]] bool empty() const { return steps_.empty(); }
-  [[nodiscard]] Load total() const;
+  [[nodiscard]] SampledLoad total() const;
   /// For each unit. The peak is over steps of any length, less what the chance of sampling could explain.
-  [[nodiscard]] detect::Rate highest_step(double deviations = 0) const;
-  [[nodiscard]] detect::Rate peak() const;
+  [[nodiscard]] Rate highest_step(double deviations = 0) const;
+  [[nodiscard]] Rate peak() const;
   /// The steps in which the traffic gets furthest ahead of the limit, if it ever passes that.
-  [[nodiscard]] std::optional<Span> flood(const detect::Rate& limit) const;
+  [[nodiscard]] std::optional<Span> flood(const Rate& limit) const;
 
   /// The steps that begin by `until`, and lie between two that are over the limit. They are chosen by their neighbours,
   /// so the chance of sampling does not favour high ones.
-  [[nodiscard]] std::vector<Span> inner_steps(const detect::Rate& limit, Time until) const;
+  [[nodiscard]] std::vector<Span> inner_steps(const Rate& limit, Time until) const;
 
  private:
   struct Step {
-    Load load;
+    SampledLoad load;
     /// So much of it is from the starts of long spans, and may have passed later.
-    Load early;
+    SampledLoad early;
 
     Step& operator+=(const Step& other);
   };
@@ -65,4 +65,4 @@ class RateCurve {
   Duration seam_{};
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

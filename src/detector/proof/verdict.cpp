@@ -7,15 +7,13 @@
 #include "detector/inputs/target_counter.hpp"
 #include "detector/policy/prefix_search.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
-
-using ingest::Prefix;
 
 /// A report may come this long after it was due.
 constexpr Duration kLateReport = std::chrono::seconds(1);
 
-std::optional<std::string> why_unusable(const Handling& handling, ingest::Family family, const ExabgpConfig& exabgp) {
+std::optional<std::string> why_unusable(const Handling& handling, Family family, const ExabgpConfig& exabgp) {
   const Response* const response = exabgp.response(handling.response);
   if (response == nullptr) {
     return fmt::format("the rules have no [[response]] named '{}'", handling.response);
@@ -41,7 +39,7 @@ std::optional<std::string> why_not_diverted(const Prefix& prefix, const Policy& 
 }
 
 std::optional<std::string> why_not_dropped(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp) {
-  const unsigned shortest = prefix.family() == ingest::Family::kIpv4 ? exabgp.shortest_v4 : exabgp.shortest_v6;
+  const unsigned shortest = prefix.family() == Family::kIpv4 ? exabgp.shortest_v4 : exabgp.shortest_v6;
   if (prefix.length() < shortest) {
     return fmt::format("it is wider than /{}", shortest);
   }
@@ -51,7 +49,7 @@ std::optional<std::string> why_not_dropped(const Prefix& prefix, const Policy& p
     }
   }
   if (const std::vector<Prefix> flagged = policy.only_flagged_in(prefix); !flagged.empty()) {
-    const ingest::Address& first = flagged.front().address();
+    const Address& first = flagged.front().address();
     const auto& [member, group] =
         *longest_around(policy.groups.index(Group::Setting::kAlertOnly), {first, first.width()});
     return fmt::format("it overlaps {} of the group '{}', which has alert_only", member.to_string(),
@@ -62,14 +60,12 @@ std::optional<std::string> why_not_dropped(const Prefix& prefix, const Policy& p
 
 }  // namespace
 
-std::vector<Conviction> convictions_by(const detect::Alert& alert, const detect::MeteredSums& sums, Time now) {
-  const std::optional<detect::HostProof> proof = alert.proof();
+std::vector<Conviction> convictions_by(const Alert& alert, const MeteredSums& sums, Time now) {
+  const std::optional<HostProof> proof = alert.proof();
   const Time last_over = alert.last_over.value_or(sums.last_over);
   const Duration lag = lag_of({Time(), Time(std::max(sums.interval, proof ? proof->interval : Duration()))});
-  const Conviction common{.prefix = ingest::prefix_of(alert.target()),
-                          .rate = alert.peak,
-                          .passed = {alert.limit},
-                          .ingresses = alert.ingresses};
+  const Conviction common{
+      .prefix = prefix_of(alert.target()), .rate = alert.peak, .passed = {alert.limit}, .ingresses = alert.ingresses};
   std::vector<Conviction> convictions;
   if (proof) {
     Conviction& proved = convictions.emplace_back(common);
@@ -103,7 +99,7 @@ std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& pol
 }
 
 std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
-                                            const ingest::PrefixTable& table, const Handling& handling) {
+                                            const PrefixTable& table, const Handling& handling) {
   if (!table.longest_match(prefix.address()) && table.keys_within(prefix).empty()) {
     return "it is in no tracked prefix";
   }
@@ -117,4 +113,4 @@ std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& 
   return std::nullopt;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -13,23 +13,23 @@
 #include "detector/proof/filter_choice.hpp"
 #include "detector/proof/findings.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Stands for the prefix in the conviction of a group's sum.
-inline constexpr ingest::Prefix kWholeSum;
+inline constexpr Prefix kWholeSum;
 /// Looks are at most a second apart. A flood that nobody looks at any more, as when its prefix is retired, is taken to
 /// go on for no longer than this.
 inline constexpr Duration kLastsUnrenewed = std::chrono::seconds(3);
 
 /// An address, or a prefix, whose own traffic is over its limit.
 struct Conviction {
-  ingest::Prefix prefix;
+  Prefix prefix;
   /// The kinds of traffic to drop, each with a Flowspec rule. Empty: all of it, with a blackhole.
   std::vector<TrafficKind> filters;
-  detect::Rate rate;
+  Rate rate;
   Allowance passed;
   /// The most that surely passed within one of its periods.
-  detect::Rate proved;
+  Rate proved;
   /// The start of the newest stretch of traffic that proves it by itself.
   Time proved_from;
   Time last_over;
@@ -52,7 +52,7 @@ struct Conviction {
 struct Verdict {
   Conviction flood;
   /// For a group's sum, its `rule` names the group.
-  detect::Alert alert;
+  Alert alert;
   /// It is an alert on a group's sum, which gives only JSON lines.
   bool is_only_alert = false;
 };
@@ -61,20 +61,19 @@ struct Verdict {
 struct Sightings {
   std::vector<Verdict> verdicts;
   /// These and the earlier verdicts have all floods of that time.
-  std::optional<detect::Heard> heard;
+  std::optional<Heard> heard;
 };
 
 /// What the meters say of a host: its proof if it has one, and a reading if it has been over its limit since. `sums`
 /// are those of its alert.
-std::vector<Conviction> convictions_by(const detect::Alert& alert, const detect::MeteredSums& sums, Time now);
+std::vector<Conviction> convictions_by(const Alert& alert, const MeteredSums& sums, Time now);
 
 /// Why no output may cover the prefix, as in "it is wider than /24", or empty. It holds for every ban, whether by hand
 /// or by an alert, and whether new or in force when the settings change.
-std::optional<std::string> why_never_banned(const ingest::Prefix& prefix, const Policy& policy,
-                                            const ExabgpConfig& exabgp, const ingest::PrefixTable& table,
-                                            const Handling& handling = {});
+std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
+                                            const PrefixTable& table, const Handling& handling = {});
 /// The same, but only for the causes that hold whatever is tracked.
-std::optional<std::string> why_forbidden(const ingest::Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
+std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
                                          const Handling& handling = {});
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

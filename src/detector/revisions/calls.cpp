@@ -6,7 +6,7 @@
 
 #include "detector/config/cell_log.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 constexpr const char* kLendPath = "/v1/peer/applied";
@@ -20,7 +20,7 @@ struct Gift {
   static void fields(auto& io, auto& m) { io(m.revision, m.nonces, m.saves); }
 };
 
-std::optional<Loan> loan_in(const Answer& answer) try {
+std::optional<Loan> loan_in(const HttpAnswer& answer) try {
   const Json& body = answer.body;
   if (!answer.ok()) {
     return std::nullopt;
@@ -45,9 +45,9 @@ std::optional<Loan> loan_in(const Answer& answer) try {
 
 std::vector<std::optional<Loan>> ask_for_loans(const Client& client, std::span<const NodeName> nodes,
                                                const LoanRequest& request, Duration limit) {
-  const Query query{{"variant", request.variant}, {"witnesses", request.needs_witnesses ? "1" : "0"}};
+  const HttpQuery query{{"variant", request.variant}, {"witnesses", request.needs_witnesses ? "1" : "0"}};
   std::vector<std::optional<Loan>> loans;
-  for (const Answer& answer : client.ask_all(nodes, {.path = kLendPath, .query = query, .timeout = limit})) {
+  for (const HttpAnswer& answer : client.ask_all(nodes, {.path = kLendPath, .query = query, .timeout = limit})) {
     loans.push_back(loan_in(answer));
   }
   return loans;
@@ -62,24 +62,24 @@ Revision borrow_revision(const Client& client, std::span<const NodeName> nodes, 
   return own;
 }
 
-std::vector<Answer> give_revision(const Client& client, std::span<const NodeName> nodes, const Revision& revision,
-                                  Duration limit, const Vouching& vouching) {
+std::vector<HttpAnswer> give_revision(const Client& client, std::span<const NodeName> nodes, const Revision& revision,
+                                      Duration limit, const Vouching& vouching) {
   const std::string nonces = fmt::to_string(fmt::join(vouching.nonces, " "));
   const Gift gift{bytes_of(revision.bytes()), bytes_of(nonces), static_cast<std::uint8_t>(vouching.saves)};
   return client.ask_all(nodes, {kTakePath, {}, Method::kPost, text_of(serialize(gift)), limit});
 }
 
-Route refusing_errors(std::function<Response(const Request&)> handle) {
+HttpRoute refusing_errors(std::function<HttpResponse(const Request&)> handle) {
   return {Method::kPost, [handle = std::move(handle)](const Request& request) {
             try {
               return handle(request);
             } catch (const Error& error) {
-              return Response::error(http_status::kConflict, error.what());
+              return HttpResponse::error(http_status::kConflict, error.what());
             }
           }};
 }
 
-void add_revision_routes(Routes& routes, RevisionFollower& follower, std::function<Json()> describe) {
+void add_revision_routes(HttpRoutes& routes, RevisionFollower& follower, std::function<Json()> describe) {
   routes[kLendPath] = refusing_errors([&follower](const Request& request) {
     const auto value = [&request](const char* key) { return fmt::to_string(fmt::join(request.values(key), "")); };
     const Loan loan = follower.lend({value("variant"), value("witnesses") == "1"});
@@ -88,7 +88,7 @@ void add_revision_routes(Routes& routes, RevisionFollower& follower, std::functi
     if (loan.revision) {
       answer["revision"] = absl::Base64Escape(loan.revision->bytes());
     }
-    return Response::json(answer);
+    return HttpResponse::json(answer);
   });
   routes[kLendPath].method = Method::kGet;
   routes[kTakePath] = refusing_errors([&follower, describe = std::move(describe)](const Request& request) {
@@ -108,8 +108,8 @@ void add_revision_routes(Routes& routes, RevisionFollower& follower, std::functi
     Json answer = describe();
     answer["saved"] = is_saved;
     answer["superseded"] = !follower.latest()->follows(revision);
-    return Response::json(answer);
+    return HttpResponse::json(answer);
   });
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 #include "detector/http/http_client.hpp"
 #include "detector/revisions/follower.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// One for each node, which is empty if it did not answer.
 std::vector<std::optional<Loan>> ask_for_loans(const Client& client, std::span<const NodeName> nodes,
@@ -21,13 +21,13 @@ struct Vouching {
 };
 
 /// A node that has taken the revision answers 200.
-std::vector<Answer> give_revision(const Client& client, std::span<const NodeName> nodes, const Revision& revision,
-                                  Duration limit, const Vouching& vouching = {});
+std::vector<HttpAnswer> give_revision(const Client& client, std::span<const NodeName> nodes, const Revision& revision,
+                                      Duration limit, const Vouching& vouching = {});
 
 /// A POST that answers 409 with the cause if `handle` throws Error.
-Route refusing_errors(std::function<Response(const Request&)> handle);
+HttpRoute refusing_errors(std::function<HttpResponse(const Request&)> handle);
 
 /// The other end of those calls. `describe` gives the answer to one that has given a revision.
-void add_revision_routes(Routes& routes, RevisionFollower& follower, std::function<Json()> describe);
+void add_revision_routes(HttpRoutes& routes, RevisionFollower& follower, std::function<Json()> describe);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

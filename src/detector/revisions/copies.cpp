@@ -9,11 +9,11 @@
 
 #include "detector/config/cell_log.hpp"
 #include "detector/config/json.hpp"
-#include "detector/config/migrations/revisions.hpp"
+#include "migrations/config/old_revisions.hpp"
 #include "protocol/wire/sha256.hpp"
 #include "runtime/config/cluster_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 namespace fs = std::filesystem;
@@ -34,7 +34,7 @@ Revision share_of(const Cluster& cluster, std::string_view cluster_name, Revisio
   return is_own ? std::move(revision) : Revision::revoking(revision.revoked());
 }
 
-Kept read_copy(const fs::path& file, const Cluster& cluster) {
+KeptRevision read_copy(const fs::path& file, const Cluster& cluster) {
   // It is no text, and may begin like a byte-order mark.
   std::ostringstream all;
   all << std::ifstream(file, std::ios::binary).rdbuf();
@@ -55,19 +55,20 @@ fs::path note_beside(const Settings& files) { return files.file.string() + ".app
 
 }  // namespace
 
-Kept kept_in(const fs::path& folder, const Cluster& cluster) {
+KeptRevision kept_in(const fs::path& folder, const Cluster& cluster) {
   if (folder.empty()) {
     return {};
   }
   std::error_code absent;
-  Kept kept = exists(folder / kAppliedName, absent) ? read_copy(folder / kAppliedName, cluster) : Kept();
+  KeptRevision kept =
+      exists(folder / kAppliedName, absent) ? read_copy(folder / kAppliedName, cluster) : KeptRevision();
   OldTokens old = OldTokens::read(folder);
   kept.known.merge(old.known);
   kept.revision = kept.revision.merged(Revision::revoking(std::move(old.revoked)));
   return kept;
 }
 
-std::string stored_form(const Kept& kept, std::string_view cluster_name) {
+std::string stored_form(const KeptRevision& kept, std::string_view cluster_name) {
   const Buffer copy = serialize(Copy{bytes_of(cluster_name), bytes_of(kept.revision.bytes())});
   const std::string text = fmt::format("{}{}", text_of(copy), fmt::join(kept.known, "\n"));
   return text_of(sha256(bytes_of(text))) + text;
@@ -112,4 +113,4 @@ Revision revision_beside(const Settings& files) {
   return (is_unedited ? noted : Revision::revoking(noted.revoked())).merged(Revision::revoking(removals_in(files)));
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

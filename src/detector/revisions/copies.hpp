@@ -9,12 +9,12 @@
 #include "detector/config/settings.hpp"
 #include "detector/revisions/follower.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Of another cluster's it takes only the revocations. Throws Error if it cannot be read.
-Kept kept_in(const std::filesystem::path& folder, const Cluster& cluster);
+KeptRevision kept_in(const std::filesystem::path& folder, const Cluster& cluster);
 /// The content of the file kAppliedName.
-std::string stored_form(const Kept& kept, std::string_view cluster_name);
+std::string stored_form(const KeptRevision& kept, std::string_view cluster_name);
 
 /// The file `cluster.toml.applied`.
 struct FolderNote {
@@ -38,4 +38,4 @@ Grants removals_in(const Settings& files);
 /// What a host's files add to a node's revision: their revocations, and the note's texts if the files are still those.
 Revision revision_beside(const Settings& files);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

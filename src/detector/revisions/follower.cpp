@@ -6,7 +6,7 @@
 #include "detector/config/distance.hpp"
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -59,7 +59,7 @@ std::optional<Revision> advanced(const Revision& own, const Revision& other, con
   return is_foreign || own.covers(other) ? std::nullopt : std::optional(own.merged(other));
 }
 
-RevisionFollower::RevisionFollower(NodeName self, Kept kept, std::string nonce)
+RevisionFollower::RevisionFollower(NodeName self, KeptRevision kept, std::string nonce)
     : self_(self),
       nonce_(std::move(nonce)),
       lender_(self.id),
@@ -244,4 +244,4 @@ Duration RevisionFollower::turn() {
   return is_in_touch ? kAskEvery : kAskNextAfter;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -15,13 +15,13 @@
 #include "detector/config/roster.hpp"
 #include "protocol/control/register.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 /// Of the cell in the first shard's register, and of the copy in a node's folder.
 inline constexpr const char* kAppliedName = "applied";
 
 /// What a node has in its folder.
-struct Kept {
+struct KeptRevision {
   Revision revision;
   /// All that it has ever listed. The next `apply` or `reload` revokes those that its files lack.
   Grants known;
@@ -65,11 +65,11 @@ class RevisionFollower {
     /// Gets other texts before latest() gives them, one call at a time. It must call list().
     std::function<void(const Shared&)> use;
     /// Must not block.
-    std::function<void(const Kept&)> store;
+    std::function<void(const KeptRevision&)> store;
   };
 
   /// `nonce` must be one that no other start of any node has.
-  RevisionFollower(NodeName self, Kept kept, std::string nonce);
+  RevisionFollower(NodeName self, KeptRevision kept, std::string nonce);
 
   /// Call list() first.
   void start(Host host);
@@ -144,4 +144,4 @@ bool has_left(const Revision& revision, const Cluster& cluster);
 /// What a node of `cluster` makes of another's revision. Nothing if that has no news, or is a rehearsal's.
 std::optional<Revision> advanced(const Revision& own, const Revision& other, const Cluster& cluster);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -13,7 +13,7 @@
 #include "runtime/config/host_port.hpp"
 #include "runtime/os/thread.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -32,7 +32,7 @@ bool lists(const Cluster& cluster, NodeName node) { return node.id < cluster.nod
 
 struct RevisionKeeper::Start {
   std::filesystem::path folder;
-  Kept kept;
+  KeptRevision kept;
   bool had_texts = false;
   /// As the revision has it.
   Cluster cluster;
@@ -50,7 +50,7 @@ struct RevisionKeeper::Start {
       if (folder.empty() && lists(cluster, self)) {
         folder = self.in(cluster).data_dir;
         consider([&] {
-          Kept own = kept_in(folder, files.cluster);
+          KeptRevision own = kept_in(folder, files.cluster);
           kept.known = std::move(own.known);
           had_texts = own.revision.is_applied();
           return own.revision;
@@ -119,7 +119,7 @@ std::jthread RevisionKeeper::start(const Roster& roster, ControlRegister* witnes
   const auto give = [&roster](std::span<const NodeName> nodes, const Revision& revision) {
     give_revision(Client(roster.get()->cluster), nodes, revision, kCallLimit);
   };
-  const auto store = [this](const Kept& kept) {
+  const auto store = [this](const KeptRevision& kept) {
     if (!kept.revision.bytes().empty() || !kept.known.empty()) {
       copy_.store(stored_form(kept, cluster_name_));
     }
@@ -146,4 +146,4 @@ std::jthread RevisionKeeper::start(const Roster& roster, ControlRegister* witnes
   return thread;
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include "detector/revisions/follower.hpp"
 #include "runtime/disk/file_keeper.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 class RevisionKeeper {
  public:
@@ -43,4 +43,4 @@ class RevisionKeeper {
 /// `files`, and with `is_guest` set.
 Settings as_guest(Settings applied, const Cluster& files);
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

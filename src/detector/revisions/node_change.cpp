@@ -7,7 +7,7 @@
 #include "detector/config/roster.hpp"
 #include "runtime/config/cluster_file.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 namespace {
 
 std::vector<std::string> captures_of(NodeName node, const Settings& settings) {
@@ -75,4 +75,4 @@ NodeChange NodeChange::of(NodeName node, const Settings& started, Cluster runnin
   return {std::move(running), std::move(left)};
 }
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include "detector/config/node_name.hpp"
 #include "detector/config/settings.hpp"
 
-namespace tallycast::service {
+namespace tallycast::detector {
 
 struct NodeChange {
   /// The running cluster, with the other nodes' new addresses and the new list of replicas.
@@ -20,4 +20,4 @@ struct NodeChange {
   static NodeChange of(NodeName node, const Settings& started, Cluster running, const Settings& next);
 };
 
-}  // namespace tallycast::service
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 
 #include "detector/bans/file.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// How often receipts are read once they have come, and how soon a route without one is sent again.
@@ -144,4 +144,4 @@ bool Announcer::is_stuck(const Descriptor& pipe, Time now) {
   return now - unread_since_.value_or(now) > kPatience;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

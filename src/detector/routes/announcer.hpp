@@ -10,7 +10,7 @@
 #include "detector/bans/exabgp.hpp"
 #include "detector/bans/report.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// No call waits for the bridge. The calling thread must block SIGPIPE.
 class Announcer {
@@ -23,7 +23,7 @@ class Announcer {
     std::uint64_t serial = 0;
     std::uint64_t shared_serial = 0;
     /// As Plan's.
-    std::map<ingest::Prefix, Response> responses;
+    std::map<Prefix, Response> responses;
   };
   struct State {
     /// The speaker has a BGP session, and its bridge reads the pipe.
@@ -68,4 +68,4 @@ class Announcer {
   std::optional<Time> unread_since_;
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

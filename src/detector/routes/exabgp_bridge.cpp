@@ -20,7 +20,7 @@
 #include "detector/prefixes/text.hpp"
 #include "detector/routes/speaker.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 constexpr int kPollMilliseconds = 50;
@@ -54,11 +54,11 @@ bool names_ended_process(std::string_view line, std::string_view words) {
 
 /// When a bridge dies, ExaBGP keeps its routes and starts another, which has to know them in order to withdraw them.
 /// So they are listed in shared memory, which like ExaBGP's routes lasts no longer than the host runs.
-class Bequest {
+class LeftRoutes {
  public:
-  explicit Bequest(const std::filesystem::path& pipe)
+  explicit LeftRoutes(const std::filesystem::path& pipe)
       : name_(fmt::format("/tallycast-bridge-1-{}-{}", ::geteuid(),
-                          ingest::sha256_hex({std::as_bytes(std::span(pipe.native()))}))),
+                          sha256_hex({std::as_bytes(std::span(pipe.native()))}))),
         head_(fmt::format("exabgp {} bridge {}\n", ::getppid(), ::getpid())) {
     head_ += is_child_of_exabgp() ? fmt::format("{}{}\n", kHolder, ::getppid()) : "";
   }
@@ -156,7 +156,7 @@ void run_exabgp_bridge(const std::filesystem::path& pipe) {
   // ExaBGP sets this for its processes once it has found the pipes of exabgpcli.
   const char* const cli = std::getenv("exabgp_cli_pipe");  // NOLINT(concurrency-mt-unsafe)
   Speaker speaker(cli != nullptr && *cli != '\0');
-  Bequest bequest(std::filesystem::canonical(pipe));
+  LeftRoutes bequest(std::filesystem::canonical(pipe));
   bequest.read([&](std::string_view line) { speaker.inherit(line, Clock::now()); });
   std::map<std::uint64_t, Receipt> given;
   std::string note;
@@ -181,4 +181,4 @@ void run_exabgp_bridge(const std::filesystem::path& pipe) {
   bequest.write("");
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -3,10 +3,10 @@
 
 #include <filesystem>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// Takes the actors' commands from the named pipe, gives ExaBGP the changes on standard output, and reads its answers
 /// on standard input, until that closes. Throws Error if it cannot open the pipe.
 void run_exabgp_bridge(const std::filesystem::path& pipe);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -14,7 +14,7 @@
 #include "detector/prefixes/text.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::string_view kHead =
@@ -37,10 +37,10 @@ constexpr std::string_view kNeighbour = R"(neighbor {} {{
 }}
 )";
 
-ingest::Address address_in(const std::string& text) {
-  const ingest::Prefix prefix = ingest::Prefix::parse(text);
+Address address_in(const std::string& text) {
+  const Prefix prefix = Prefix::parse(text);
   if (prefix.length() != prefix.address().width()) {
-    throw Error(fmt::format("{} is a prefix, and a session needs one address", ingest::quote(text)));
+    throw Error(fmt::format("{} is a prefix, and a session needs one address", quote(text)));
   }
   return prefix.address();
 }
@@ -48,8 +48,8 @@ ingest::Address address_in(const std::string& text) {
 std::string word_for(const std::filesystem::path& path) {
   const auto is_plain = [](char it) { return absl::ascii_isalnum(it) || absl::StrContains("/._-+", it); };
   if (!path.is_absolute() || !std::ranges::all_of(path.native(), is_plain)) {
-    throw Error(fmt::format("ExaBGP needs a full path of letters, digits and /._-+, which {} is not",
-                            ingest::quote(path.native())));
+    throw Error(
+        fmt::format("ExaBGP needs a full path of letters, digits and /._-+, which {} is not", quote(path.native())));
   }
   return path;
 }
@@ -57,15 +57,15 @@ std::string word_for(const std::filesystem::path& path) {
 }  // namespace
 
 std::string exabgp_config(const ExabgpSetup& setup, const std::filesystem::path& program) {
-  const ingest::Address own = address_in(setup.address);
-  const ingest::Address id = setup.router_id.empty() ? own : address_in(setup.router_id);
-  if (id.family != ingest::Family::kIpv4) {
+  const Address own = address_in(setup.address);
+  const Address id = setup.router_id.empty() ? own : address_in(setup.router_id);
+  if (id.family != Family::kIpv4) {
     throw Error("BGP needs an IPv4 address as this host's id, so give one with --router-id");
   }
   std::string text = fmt::format(kHead, word_for(program), word_for(setup.pipe));
   std::set<std::string> routers;
   for (const std::string& router : setup.routers) {
-    const ingest::Address address = address_in(router);
+    const Address address = address_in(router);
     if (address.family != own.family) {
       throw Error(
           fmt::format("the router {} and this host's address {} are of different families", router, setup.address));
@@ -110,4 +110,4 @@ std::string flaw_in_config(std::span<const std::string> lines) {
   return unserved.empty() ? "" : fmt::format("its router {} takes no routes from Tallycast", *unserved.begin());
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

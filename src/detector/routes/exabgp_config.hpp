@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 struct ExabgpSetup {
   std::filesystem::path pipe;
@@ -27,4 +27,4 @@ std::string exabgp_config(const ExabgpSetup& setup, const std::filesystem::path&
 /// Why an ExaBGP that answers `show neighbor configuration` with these lines cannot carry bans, or empty.
 std::string flaw_in_config(std::span<const std::string> lines);
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

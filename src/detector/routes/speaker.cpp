@@ -11,7 +11,7 @@
 #include "detector/routes/exabgp_config.hpp"
 #include "protocol/base/invariant.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 namespace {
 
 /// Asking needs nothing in ExaBGP's configuration, and works for a bridge that starts after the session did.
@@ -207,7 +207,7 @@ void Speaker::hear(std::string_view line) {
     end_round();
   } else if (round.inspects && words[0] == "neighbor" && words.size() > kNameWords + 2) {
     const std::string route = absl::StrJoin(std::span(words).subspan(kNameWords), " ");
-    const Listing listing = listing_of(route);
+    const RouteListing listing = listing_of(route);
     round.table[listing.key.empty() ? route : listing.key][words[1]] = listing.effect;
   } else if (round.inspects) {
     round.config.emplace_back(line);
@@ -319,4 +319,4 @@ void Speaker::compare(Table& table) {
   }
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

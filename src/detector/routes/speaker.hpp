@@ -12,7 +12,7 @@
 
 #include "detector/bans/exabgp.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 /// ExaBGP keeps one route for each prefix, with no owner, so nothing could tell a ban's route from an equal one of the
 /// operator's. It must therefore have no other source of routes. An inspection of its configuration and its table comes
@@ -47,7 +47,7 @@ class Speaker {
 
   struct Held {
     std::string command;
-    Listing listing;
+    RouteListing listing;
     /// The forms in which ExaBGP has been given it. It may still have each in its queue.
     std::set<std::string> given;
     Time end;
@@ -123,4 +123,4 @@ class Speaker {
   std::optional<Time> inspection_due_ = Time::min();
 };
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 
 #include "detector/routes/speaker.hpp"
 
-namespace tallycast::act {
+namespace tallycast::detector {
 
 std::string Speaker::announcements() const {
   std::string text;
@@ -71,4 +71,4 @@ std::map<std::uint64_t, Receipt> Speaker::receipts() const {
   return receipts;
 }
 
-}  // namespace tallycast::act
+}  // namespace tallycast::detector

@@ -1,4 +1,4 @@
-// The register's frames. docs/register.md describes them.
+// The register's frames. docs/internals/register.md describes them.
 #pragma once
 
 #include <compare>

@@ -1,4 +1,4 @@
-// The coding of entries, for updates and snapshots alike. docs/wire.md has the layout.
+// The coding of entries, for updates and snapshots alike. docs/internals/wire.md has the layout.
 #pragma once
 
 #include <array>

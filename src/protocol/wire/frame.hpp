@@ -1,4 +1,4 @@
-// The envelope of every datagram: stamp, header, body, signature. docs/wire.md has the layout.
+// The envelope of every datagram: stamp, header, body, signature. docs/internals/wire.md has the layout.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The body of each kind of frame. docs/wire.md describes them.
+// The body of each kind of frame. docs/internals/wire.md describes them.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// Checksummed records, for a witness's files. docs/wire.md has the layout.
+// Checksummed records, for a witness's files. docs/internals/wire.md has the layout.
 #pragma once
 
 #include <cstdint>

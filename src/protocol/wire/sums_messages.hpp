@@ -1,4 +1,4 @@
-// The bodies of the frames that carry sums. docs/wire.md describes them.
+// The bodies of the frames that carry sums. docs/internals/wire.md describes them.
 #pragma once
 
 #include <cstdint>

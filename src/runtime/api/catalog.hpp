@@ -11,7 +11,7 @@
 
 namespace tallycast {
 
-/// The value of that cell. docs/wire.md has the layout.
+/// The value of that cell. docs/internals/wire.md has the layout.
 std::string catalog_of(std::span<const VariableSpec> variables);
 /// The inverse. Throws Error.
 std::vector<VariableSpec> variables_in(std::string_view catalog);

@@ -1,4 +1,5 @@
-// Backups: what one holds, its file, and the checkpoint that a restore makes of it. docs/wire.md has the layout.
+// Backups: what one holds, its file, and the checkpoint that a restore makes of it. docs/internals/wire.md has the
+// layout.
 #pragma once
 
 #include <filesystem>

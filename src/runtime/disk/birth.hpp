@@ -1,4 +1,4 @@
-// The file by which a witness's folder shows that it is a copy. docs/wire.md has its text.
+// The file by which a witness's folder shows that it is a copy. docs/internals/wire.md has its text.
 #pragma once
 
 #include <cstdint>

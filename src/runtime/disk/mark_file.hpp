@@ -1,4 +1,4 @@
-// The file in a replica's folder that holds its marks. docs/wire.md has the layout.
+// The file in a replica's folder that holds its marks. docs/internals/wire.md has the layout.
 #pragma once
 
 #include <mutex>

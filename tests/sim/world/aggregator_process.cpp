@@ -23,7 +23,7 @@ class ShardedAggregator final : public Multiplexer {
 AggregatorProcess::AggregatorProcess(World& world, NodeId node) : Process(world, node, {}), flags_(world, node) {
   main_.run(std::make_unique<ShardedAggregator>(main_.contexts));
   FastLane& lane = run_fast_lane();
-  detect::DetectorOptions options = flags_.options(local_now());
+  detector::DetectorOptions options = flags_.options(local_now());
   options.on_report = std::bind_front(&FastLane::send_rates, &lane);
   lane.add_meter(*detector_.emplace(std::move(options)).meter());
 }

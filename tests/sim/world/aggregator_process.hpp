@@ -14,7 +14,7 @@ class AggregatorProcess final : public Process {
 
  private:
   Flags flags_;
-  std::optional<detect::Detector> detector_;
+  std::optional<detector::Detector> detector_;
 };
 
 }  // namespace tallycast::sim

@@ -9,20 +9,20 @@ constexpr Duration kLatestFlag = 1s;
 
 }  // namespace
 
-detect::DetectorOptions Flags::options(Time started) {
+detector::DetectorOptions Flags::options(Time started) {
   const Plan& plan = world_->plan;
   // A short hold lets alerts end within a run.
-  detect::Rules rules{.fallback = {.limit = {.bits_per_s = plan.threshold_gbps * 1e9}, .hold = 50ms}};
+  detector::Rules rules{.fallback = {.limit = {.bits_per_s = plan.threshold_gbps * 1e9}, .hold = 50ms}};
   if (!plan.summed.empty()) {
-    const detect::Rule sum{.name = "sum", .limit = rules.fallback.limit};
+    const detector::Rule sum{.name = "sum", .limit = rules.fallback.limit};
     rules.sums.push_back({sum, plan.summed});
   }
   rules.targets = plan.targets.rules;
-  const auto note = [this](const detect::Alert& alert) { on_alert(alert); };
+  const auto note = [this](const detector::Alert& alert) { on_alert(alert); };
   return {.window = plan.window, .rules = std::move(rules), .started = started, .on_alert = note, .on_proof = note};
 }
 
-void Flags::on_alert(const detect::Alert& alert) {
+void Flags::on_alert(const detector::Alert& alert) {
   if (alert.of_target) {
     world_->plan.targets.on_alert(role_of(node_), index_of(node_), alert);
     return;

@@ -15,7 +15,7 @@ class Flags {
 
   /// The plan's rule. A detector with these throws Violation when it flags an innocent key, or a flood that is long
   /// past.
-  detect::DetectorOptions options(Time started);
+  detector::DetectorOptions options(Time started);
   [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
   /// kNever if there has been none.
   [[nodiscard]] Time first_flag(Key key) const { return has_flagged(key) ? flagged_.at(key) : kNever; }
@@ -25,7 +25,7 @@ class Flags {
   [[nodiscard]] const std::set<Key>& active() const { return active_; }
 
  private:
-  void on_alert(const detect::Alert& alert);
+  void on_alert(const detector::Alert& alert);
 
   const World* world_;
   NodeId node_;

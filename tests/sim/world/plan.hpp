@@ -20,11 +20,11 @@ struct Targets {
   /// Takes counts, when they passed, and how many packets each of their samples stands for.
   using Add = std::function<void(const RateTarget&, Counts, Period, std::uint32_t)>;
 
-  std::vector<detect::TargetRule> rules;
+  std::vector<detector::TargetRule> rules;
   /// Gives what has passed a replica in that period.
   std::function<void(std::uint16_t replica, Period, const Add&)> traffic;
   /// For each alert that starts, is proved, or ends.
-  std::function<void(Role, std::uint16_t, const detect::Alert&)> on_alert;
+  std::function<void(Role, std::uint16_t, const detector::Alert&)> on_alert;
 };
 
 /// A cluster this small may have rings and logs that hold only a few updates.

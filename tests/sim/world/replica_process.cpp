@@ -64,7 +64,7 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
 
 void ReplicaProcess::start_detector() {
   const Cluster& cluster = world_->plan.cluster;
-  detect::DetectorOptions options = flags_.options(local_now());
+  detector::DetectorOptions options = flags_.options(local_now());
   KeyLimits limits(options.rules.limits(), cluster.variables[0].keys);
   ticker_->signaller().swap_limits(0, limits);
   if (!options.rules.targets.empty()) {
@@ -75,7 +75,7 @@ void ReplicaProcess::start_detector() {
   if (options.meters && !subscribes() && (world_->plan.capacity || cluster.replicas.size() > kFewReplicas)) {
     return;
   }
-  options.on_alert = [this, check = options.on_alert](const detect::Alert& alert) {
+  options.on_alert = [this, check = options.on_alert](const detector::Alert& alert) {
     if (subscribes() && !has_caught_up_) {
       throw Violation("P5", "{} flags before it has caught up", name_of(node()));
     }
@@ -84,7 +84,7 @@ void ReplicaProcess::start_detector() {
   if (RateMeter* const meter = detector_.emplace(std::move(options)).meter()) {
     ticker_->lane().add_meter(*meter);
   } else {
-    ticker_->lane().add_listener(std::bind_front(&detect::Detector::on_rates, &*detector_));
+    ticker_->lane().add_listener(std::bind_front(&detector::Detector::on_rates, &*detector_));
   }
 }
 

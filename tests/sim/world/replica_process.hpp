@@ -118,7 +118,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   /// Each caller waits until the next tick.
   bool has_caller_ = false;
   Flags flags_;
-  std::optional<detect::Detector> detector_;
+  std::optional<detector::Detector> detector_;
   Time collected_;
   Time last_published_ = kLongAgo;
 };

@@ -1,4 +1,4 @@
-// A whole cluster in one thread, with every promise being checked. docs/testing.md describes it.
+// A whole cluster in one thread, with every promise being checked. docs/internals/testing.md describes it.
 #pragma once
 
 #include "sim/world/service.hpp"

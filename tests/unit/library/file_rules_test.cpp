@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tallycast::detect {
+namespace tallycast::detector {
 namespace {
 
 TEST(KnownRules, AKeyIsJudgedByItsOwnLimitBeforeTheNodeHasLearnedOfIt) {
@@ -17,4 +17,4 @@ TEST(KnownRules, AKeyIsJudgedByItsOwnLimitBeforeTheNodeHasLearnedOfIt) {
 }
 
 }  // namespace
-}  // namespace tallycast::detect
+}  // namespace tallycast::detector

@@ -28,7 +28,7 @@ NonceBytes nonce_of(const Buffer& frame) {
   return nonce;
 }
 
-/// The encrypted frame as docs/wire.md defines it, by OpenSSL's documented interface.
+/// The encrypted frame as docs/internals/wire.md defines it, by OpenSSL's documented interface.
 Buffer standard_frame(const ClusterKey& key, const Digest& layout, Buffer frame, const NonceBytes& nonce,
                       std::size_t clear) {
   Buffer context{kWireVersion};

@@ -7,7 +7,7 @@
 #include "detector/packets/reader.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using enum Element;
@@ -73,7 +73,7 @@ FlowTemplate netflow5_template() {
   return fixed;
 }
 
-bool read_netflow5(Reader reader, FlowMessage& message) {
+bool read_netflow5(FieldReader reader, FlowMessage& message) {
   static const FlowTemplate fixed = netflow5_template();
   FlowHeader& header = message.header;
   const std::size_t count = reader.half();
@@ -88,7 +88,7 @@ bool read_netflow5(Reader reader, FlowMessage& message) {
 }
 
 /// `count` is the field that follows the template's id.
-FlowTemplate read_template(Reader& reader, std::uint16_t version, bool is_options, unsigned count) {
+FlowTemplate read_template(FieldReader& reader, std::uint16_t version, bool is_options, unsigned count) {
   FlowTemplate read{.is_options = is_options};
   unsigned scopes = 0;
   if (is_options && version == kNetflow9) {
@@ -112,7 +112,7 @@ FlowTemplate read_template(Reader& reader, std::uint16_t version, bool is_option
   return read;
 }
 
-bool read_sets(Reader reader, FlowMessage& message) {
+bool read_sets(FieldReader reader, FlowMessage& message) {
   const unsigned of_templates = message.header.version == kIpfix ? 2 : 0;
   while (reader.ok() && !is_padding(reader.rest())) {
     const std::uint16_t id = reader.half();
@@ -127,7 +127,7 @@ bool read_sets(Reader reader, FlowMessage& message) {
   return reader.ok();
 }
 
-bool read_templated(Reader reader, std::size_t size, FlowMessage& message) {
+bool read_templated(FieldReader reader, std::size_t size, FlowMessage& message) {
   FlowHeader& header = message.header;
   // NetFlow 9 has a count of records here, which exporters work out in different ways.
   const std::size_t stated_size = reader.half();
@@ -167,7 +167,7 @@ bool is_padding(Bytes bytes) {
 }
 
 bool parse_templates(Bytes bytes, bool is_options, FlowMessage& message) {
-  Reader reader(bytes);
+  FieldReader reader(bytes);
   while (reader.rest().size() > kLongestPadding && !is_padding(reader.rest())) {
     const Bytes from_id = reader.rest();
     const std::uint16_t id = reader.half();
@@ -187,7 +187,7 @@ bool parse_templates(Bytes bytes, bool is_options, FlowMessage& message) {
 }
 
 std::optional<FlowMessage> parse_ipfix(Bytes bytes) {
-  Reader reader(bytes);
+  FieldReader reader(bytes);
   const std::uint16_t version = reader.half();
   FlowMessage message{.header = {.version = version}};
   const bool is_whole = version == kNetflow9 || version == kIpfix
@@ -196,4 +196,4 @@ std::optional<FlowMessage> parse_ipfix(Bytes bytes) {
   return is_whole ? std::optional(std::move(message)) : std::nullopt;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

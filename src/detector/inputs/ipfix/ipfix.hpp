@@ -8,7 +8,7 @@
 
 #include "detector/packets/bytes.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 inline constexpr std::uint16_t kNetflow5 = 5;
 inline constexpr std::uint16_t kNetflow9 = 9;
@@ -153,4 +153,4 @@ bool parse_templates(Bytes bytes, bool is_options, FlowMessage& message);
 /// Empty if the bytes are none of the three, or are damaged anywhere outside their records.
 std::optional<FlowMessage> parse_ipfix(Bytes bytes);
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::int64_t kPausesBeforeReuse = 3;
@@ -172,4 +172,4 @@ void FlowDecoder::read_options(const FlowTemplate& layout, Bytes records, Decode
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -11,7 +11,7 @@
 #include "detector/inputs/ipfix/ipfix_options.hpp"
 #include "detector/inputs/measuring.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 struct DecodedFlows {
   FlowOrigin origin;
@@ -64,4 +64,4 @@ class FlowDecoder {
   FlowOptions options_{definitions_};
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

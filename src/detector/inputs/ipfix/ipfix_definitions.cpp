@@ -4,7 +4,7 @@
 #include <iterator>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// About what a definition takes in its map, apart from its versions.
@@ -113,4 +113,4 @@ const FlowDefinitions::Version& FlowDefinitions::at(History history, const FlowM
       std::find_if(history.begin() + 1, history.end(), [&](const Version& one) { return moment.precedes(one.first); }));
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

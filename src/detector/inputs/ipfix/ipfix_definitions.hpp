@@ -12,7 +12,7 @@
 #include "detector/inputs/ipfix/ipfix_sessions.hpp"
 #include "detector/inputs/ipfix/quota.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 class FlowDefinitions {
  public:
@@ -112,4 +112,4 @@ class FlowDefinitions {
   std::uint64_t revision_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

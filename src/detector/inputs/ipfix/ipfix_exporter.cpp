@@ -11,7 +11,7 @@
 #include "detector/inputs/sflow.hpp"
 #include "tallycast/rates.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostDomains = 1024;
@@ -74,7 +74,7 @@ FlowExporter::Domain& FlowExporter::domain_of(const FlowHeader& header, Time now
   return domain;
 }
 
-void FlowExporter::count(const FlowMessage& message, const Delivery& delivery, Time now, Tally& tally) {
+void FlowExporter::count(const FlowMessage& message, const RouterDatagram& delivery, Time now, TrafficTally& tally) {
   const FlowHeader& header = message.header;
   const auto& [address, port] = delivery.sender;
   const std::uint64_t hash = absl::HashOf(router_->name, hash_of(delivery.bytes));
@@ -128,11 +128,11 @@ void FlowExporter::count(const FlowMessage& message, const Delivery& delivery, T
   domain.previous_ms = clock_ms;
 }
 
-void FlowExporter::sift(std::vector<FlowRecord>& records, Time now, const Tally& tally) {
+void FlowExporter::sift(std::vector<FlowRecord>& records, Time now, const TrafficTally& tally) {
   for (FlowRecord& record : records) {
     record.packet = record.is_header ? unwrapper_->unwrap(record.packet, tally) : record.packet;
     if (declared().samples == Samples::kArrivals && record.only_seems_to_depart()) {
-      record.passage.way = Way::kUnshown;
+      record.passage.way = MeasuredWay::kUnshown;
     }
     if (record.has_surplus) {
       surplus_.note(now);
@@ -148,7 +148,7 @@ bool FlowExporter::lacks_rate(const FlowRecord& record) const {
          !declared().multiplied && (least > 1 || record.sampler.value_or(0) != 0);
 }
 
-bool FlowExporter::has_come(const FlowRecord& record, Time came, Tally& tally) const {
+bool FlowExporter::has_come(const FlowRecord& record, Time came, TrafficTally& tally) const {
   const std::uint64_t hash = absl::HashOf(router_->name, record.hash, record.is_reverse);
   const SampleStamp first = tally.recent_samples().exchange(hash, {this, came}).value_or(SampleStamp{this});
   const bool is_copy = first.run != this && std::chrono::abs(came - first.arrived) < kCopiesApart;
@@ -159,7 +159,8 @@ bool FlowExporter::has_come(const FlowRecord& record, Time came, Tally& tally) c
 }
 
 void FlowExporter::count_or_keep(const DecodedFlows& flows, Waiting waiting,
-                                 const std::function<Dating(const FlowRecord&)>& date_of, Time now, Tally& tally) {
+                                 const std::function<Dating(const FlowRecord&)>& date_of, Time now,
+                                 TrafficTally& tally) {
   bool has_copies = false;
   for (const FlowRecord& record : flows.records) {
     const bool is_first = record.counted_at == 0;
@@ -263,7 +264,7 @@ void FlowExporter::drop_spare() {
 }
 
 // The holder's grant covered these, so their own tickets here, which left them to it, do not matter.
-void FlowExporter::inherit(Bequest& bequest, Time now, Tally& tally) {
+void FlowExporter::inherit(Bequest& bequest, Time now, TrafficTally& tally) {
   for (; !spares_.empty(); drop_spare()) {
     Waiting found = spares_.front();
     std::erase_if(found.sets, [&](const auto& set) { return !bequest.names.extract(found.name_of(set.first)); });
@@ -273,7 +274,7 @@ void FlowExporter::inherit(Bequest& bequest, Time now, Tally& tally) {
   }
 }
 
-void FlowExporter::close(Tally& tally) {
+void FlowExporter::close(TrafficTally& tally) {
   Estate* const estate = tally.gates().estate_of(router_->name);
   for (; estate != nullptr && !waiting_.empty(); waiting_.pop_front()) {
     const Waiting& waiting = waiting_.front();
@@ -289,14 +290,14 @@ void FlowExporter::close(Tally& tally) {
   }
 }
 
-void FlowExporter::give_up(const Waiting& waiting, Tally& tally) const {
+void FlowExporter::give_up(const Waiting& waiting, TrafficTally& tally) const {
   if (counter_->is_own()) {
     tally.counters().without_template += waiting.sets.size();
     tally.counters().without_rate += waiting.records.size();
   }
 }
 
-void FlowExporter::retry(Waiting waiting, Time now, Tally& tally) {
+void FlowExporter::retry(Waiting waiting, Time now, TrafficTally& tally) {
   const auto sets = std::exchange(waiting.sets, {});
   std::vector<FlowSet> unread;
   unread.reserve(sets.size());
@@ -312,7 +313,7 @@ void FlowExporter::retry(Waiting waiting, Time now, Tally& tally) {
   count_or_keep(flows, std::move(waiting), [](const FlowRecord&) { return Dating{}; }, now, tally);
 }
 
-void FlowExporter::sweep(Time now, Tally& tally) {
+void FlowExporter::sweep(Time now, TrafficTally& tally) {
   for (Domain& domain : std::views::values(domains_)) {
     if (const std::uint64_t missed = domain.sequence.take_missed(now); missed != 0) {
       tally.counters().flows_missed += missed;
@@ -353,4 +354,4 @@ void FlowExporter::sweep(Time now, Tally& tally) {
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

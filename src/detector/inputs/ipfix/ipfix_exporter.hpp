@@ -19,7 +19,7 @@
 #include "detector/inputs/ipfix/ipfix_sequence.hpp"
 #include "detector/inputs/router_counter.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// What all exporters of one input share.
 struct FlowMemory {
@@ -41,14 +41,14 @@ class FlowExporter {
   FlowExporter(const Router& router, RouterCounter& counter, FlowMemory& memory, Unwrapper& unwrapper);
 
   /// `message` is what the delivery's bytes hold.
-  void count(const FlowMessage& message, const Delivery& delivery, Time now, Tally& tally);
+  void count(const FlowMessage& message, const RouterDatagram& delivery, Time now, TrafficTally& tally);
   /// Counts the records that need wait no longer, and gives up on what is overdue.
-  void sweep(Time now, Tally& tally);
+  void sweep(Time now, TrafficTally& tally);
   /// No more datagrams will come, so what still waits goes to the router's estate.
-  void close(Tally& tally);
+  void close(TrafficTally& tally);
 
   /// `name` begins each sentence.
-  void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
+  void add_troubles(const std::string& name, Time now, std::vector<InputTrouble>& troubles) const;
   /// The longest that a record's has been lately.
   [[nodiscard]] Duration interval() const { return interval_.value(); }
 
@@ -70,7 +70,7 @@ class FlowExporter {
     std::vector<std::pair<std::uint16_t, std::vector<std::uint8_t>>> sets;
     std::vector<FlowRecord> records;
     Time came;
-    Ticket ticket;
+    DatagramTicket ticket;
     /// Of its datagram.
     std::uint64_t name = 0;
 
@@ -82,22 +82,22 @@ class FlowExporter {
   [[nodiscard]] const Measuring& declared() const { return counter_->declared(); }
   Domain& domain_of(const FlowHeader& header, Time now);
   /// Readies new records to be counted.
-  void sift(std::vector<FlowRecord>& records, Time now, const Tally& tally);
+  void sift(std::vector<FlowRecord>& records, Time now, const TrafficTally& tally);
   /// Whether only the router's options can say which of the declared rates the record has.
   [[nodiscard]] bool lacks_rate(const FlowRecord& record) const;
   /// Counts the records. Those that lack a rate count at the least for now, and are kept with the unread sets if there
   /// is room.
   void count_or_keep(const DecodedFlows& flows, Waiting waiting,
-                     const std::function<Dating(const FlowRecord&)>& date_of, Time now, Tally& tally);
+                     const std::function<Dating(const FlowRecord&)>& date_of, Time now, TrafficTally& tally);
   /// True if another address of the router has brought the very same record.
-  bool has_come(const FlowRecord& record, Time came, Tally& tally) const;
+  bool has_come(const FlowRecord& record, Time came, TrafficTally& tally) const;
   Dating date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now);
   void keep_spare(const FlowMessage& message, Waiting spare);
   void drop_spare();
   /// Counts the spare sets that the bequest names, and takes them out of it.
-  void inherit(Bequest& bequest, Time now, Tally& tally);
-  void retry(Waiting waiting, Time now, Tally& tally);
-  void give_up(const Waiting& waiting, Tally& tally) const;
+  void inherit(Bequest& bequest, Time now, TrafficTally& tally);
+  void retry(Waiting waiting, Time now, TrafficTally& tally);
+  void give_up(const Waiting& waiting, TrafficTally& tally) const;
 
   /// Takes a cause, and the rest of a sentence.
   using AddTrouble = std::function<void(std::string_view cause, std::string_view what, bool blinds)>;
@@ -149,4 +149,4 @@ class FlowExporter {
   Lately surplus_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

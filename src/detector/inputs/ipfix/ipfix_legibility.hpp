@@ -8,7 +8,7 @@
 #include "detector/inputs/ipfix/ipfix_record.hpp"
 #include "detector/inputs/pulse.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A flood may be one record among thousands, so it weighs packets as well as records.
 class FlowLegibility {
@@ -55,4 +55,4 @@ class FlowLegibility {
   Time round_ends_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

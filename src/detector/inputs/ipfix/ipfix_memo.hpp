@@ -8,7 +8,7 @@
 #include "detector/inputs/ipfix/ipfix.hpp"
 #include "detector/prefixes/prefix.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The templates of one session. To the next run, the time between is a loss of datagrams like any other, so the
 /// numbers and uptime in `last` show it whether the exporter has restarted.
@@ -29,4 +29,4 @@ struct FlowMemo {
 /// By the address that sent them.
 using FlowMemos = std::map<Address, std::vector<FlowMemo>>;
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include <bit>
 #include <chrono>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using enum Element;
@@ -35,7 +35,7 @@ constexpr std::int64_t kScopeLastsMs = 3'600'000;
 /// Empty if no scope of this shape holds the record.
 std::optional<ScopeKey> key_for(unsigned shape, const FlowRecord& record, std::uint32_t domain) {
   const auto has = [shape](unsigned bit) { return (shape & bit) != 0; };
-  const bool departs = record.passage.way == Way::kDeparture;
+  const bool departs = record.passage.way == MeasuredWay::kDeparture;
   const bool is_other_way = has(kByInput) == departs;
   if ((has(kBySampler) && !record.sampler) || (has(kByInput) != has(kByOutput) && is_other_way)) {
     return std::nullopt;
@@ -250,4 +250,4 @@ StatedRate FlowOptions::rate_under(ScopeKey key, const FlowRecord& record, const
   return candidates.together();
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

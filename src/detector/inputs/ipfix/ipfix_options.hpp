@@ -7,7 +7,7 @@
 
 #include "detector/inputs/ipfix/ipfix_definitions.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 class FlowOptions {
  public:
@@ -32,4 +32,4 @@ class FlowOptions {
   std::vector<std::shared_ptr<FlowSession>> lenders_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

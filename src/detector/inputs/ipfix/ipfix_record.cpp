@@ -9,7 +9,7 @@
 
 #include "detector/inputs/sflow.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using enum Element;
@@ -127,11 +127,11 @@ StatedRate RecordCursor::rate() const {
 }
 
 // Juniper's routers write 255 unless they are told to give directions.
-Way RecordCursor::way() const {
+MeasuredWay RecordCursor::way() const {
   if (!has(kDirection) || number(kDirection) > 1) {
-    return Way::kUnshown;
+    return MeasuredWay::kUnshown;
   }
-  return number(kDirection) == 0 ? Way::kArrival : Way::kDeparture;
+  return number(kDirection) == 0 ? MeasuredWay::kArrival : MeasuredWay::kDeparture;
 }
 
 FlowParts RecordCursor::parts() const {
@@ -207,8 +207,8 @@ std::optional<FlowRecord> RecordCursor::reverse_flow(const FlowHeader& header, s
   // Answers come by the port at which their flow left, and pass the point of measuring in the other direction.
   if (Passage& passage = record.passage; passage.input != record.output) {
     std::swap(passage.input, record.output);
-    if (passage.way != Way::kUnshown) {
-      passage.way = passage.way == Way::kArrival ? Way::kDeparture : Way::kArrival;
+    if (passage.way != MeasuredWay::kUnshown) {
+      passage.way = passage.way == MeasuredWay::kArrival ? MeasuredWay::kDeparture : MeasuredWay::kArrival;
     }
   }
   return record.packet.kind == Packet::Kind::kNotIp ? std::nullopt : std::optional(record);
@@ -302,4 +302,4 @@ std::optional<RecordCursor::Ages> RecordCursor::ages(const FlowHeader& header, s
   return std::nullopt;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

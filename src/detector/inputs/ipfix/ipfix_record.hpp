@@ -10,7 +10,7 @@
 #include "detector/packets/reader.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A line card, metering process, observation point, chain of selectors and direction. Each is zero if it is not named.
 using FlowParts = std::array<std::uint32_t, 5>;
@@ -38,7 +38,7 @@ struct FlowRecord : Measurement {
   /// Whether it is marked as a departure even by an exporter that sees each packet once. softflowd marks a flow so if
   /// its source is the higher address, and the answers in a biflow that arrives have no other record.
   [[nodiscard]] bool only_seems_to_depart() const {
-    return passage.way == Way::kDeparture &&
+    return passage.way == MeasuredWay::kDeparture &&
            (is_reverse || (passage.input == output && packet.source > packet.destination));
   }
 };
@@ -76,7 +76,7 @@ class RecordCursor {
 
   [[nodiscard]] Bytes bytes(Element element) const { return values_.at(raw(element)); }
   [[nodiscard]] double probability() const;
-  [[nodiscard]] Way way() const;
+  [[nodiscard]] MeasuredWay way() const;
   [[nodiscard]] Packet from_section() const;
   [[nodiscard]] Packet from_fields() const;
   [[nodiscard]] std::optional<Counts> counts() const;
@@ -84,11 +84,11 @@ class RecordCursor {
   [[nodiscard]] std::int64_t ms_until(Element uptime, std::uint64_t later_ms) const;
 
   const FlowTemplate* layout_;
-  Reader reader_;
+  FieldReader reader_;
   bool is_aligned_;
   Bytes record_;
   std::array<Bytes, raw(Element::kCount)> values_;
   std::array<Bytes, raw(Element::kCount)> reverse_values_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

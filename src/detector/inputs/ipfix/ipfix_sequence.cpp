@@ -5,7 +5,7 @@
 
 #include "detector/inputs/sequence_numbers.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostRuns = 16;
@@ -59,4 +59,4 @@ std::uint64_t FlowSequence::take_missed(Time now) {
   return missed;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -8,7 +8,7 @@
 #include "detector/inputs/ipfix/ipfix.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// NetFlow 9 numbers its datagrams, and the others their records. Some exporters count a datagram's own records too,
 /// some count templates as records, and some number their options apart. So a datagram joins the run whose numbers it
@@ -39,4 +39,4 @@ class FlowSequence {
   std::list<Run> runs_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 
 #include "detector/inputs/sequence_numbers.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using Mark = FlowSession::Mark;
@@ -222,4 +222,4 @@ std::span<const std::shared_ptr<FlowSession>> FlowSessions::neighbours(const Flo
   return std::span(domain->second).first(std::min(domain->second.size(), kMostNeighbours));
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -15,7 +15,7 @@
 #include "detector/inputs/ipfix/ipfix.hpp"
 #include "detector/inputs/ipfix/quota.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A datagram's place among those of its session.
 struct FlowMoment {
@@ -137,4 +137,4 @@ class FlowSessions {
   std::uint64_t revivals_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

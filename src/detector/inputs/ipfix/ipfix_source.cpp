@@ -8,7 +8,7 @@
 #include "detector/inputs/decoding_source.hpp"
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr ExporterSource::Protocol kFlowProtocol{
@@ -27,7 +27,7 @@ struct FlowRouter {
                   [&](const auto& one) { return std::ranges::count(router.senders, one.first, &Sender::from) == 0; });
   }
 
-  void sweep(Time now, Tally& tally) {
+  void sweep(Time now, TrafficTally& tally) {
     std::ranges::for_each(std::views::values(addresses), [&](FlowExporter& one) { one.sweep(now, tally); });
   }
 
@@ -39,7 +39,7 @@ struct FlowRouter {
     return longest;
   }
 
-  void add_troubles(Time now, std::vector<Trouble>& troubles) const {
+  void add_troubles(Time now, std::vector<InputTrouble>& troubles) const {
     const std::string name = "The flow exporter " + router.name;
     counter.add_troubles(name, now, troubles);
     for (const auto& [address, one] : addresses) {
@@ -58,14 +58,14 @@ class IpfixSource final : public DecodingSource<FlowRouter> {
  public:
   explicit IpfixSource(const ExporterOptions& options) : DecodingSource(kFlowProtocol, options) {}
 
-  void close(Tally& tally) override {
+  void close(TrafficTally& tally) override {
     for (FlowRouter& one : decoders()) {
       std::ranges::for_each(std::views::values(one.addresses), [&](FlowExporter& address) { address.close(tally); });
     }
   }
 
  private:
-  bool take(const Delivery& delivery, Time now, Tally& tally) override {
+  bool take(const RouterDatagram& delivery, Time now, TrafficTally& tally) override {
     std::optional<FlowMessage> message = parse_ipfix(delivery.bytes);
     if (!message) {
       return false;
@@ -83,4 +83,4 @@ class IpfixSource final : public DecodingSource<FlowRouter> {
 
 std::unique_ptr<Source> open_ipfix(const ExporterOptions& options) { return std::make_unique<IpfixSource>(options); }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

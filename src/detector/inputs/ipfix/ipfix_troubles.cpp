@@ -8,7 +8,7 @@
 #include "detector/inputs/sequence_numbers.hpp"
 #include "tallycast/rates.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 void FlowExporter::add_losses(Time now, const AddTrouble& add) const {
   // A domain that began since may have taken its place.
@@ -101,7 +101,7 @@ void FlowExporter::add_contradictions(Time now, const AddTrouble& add) const {
   }
 }
 
-void FlowExporter::add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
+void FlowExporter::add_troubles(const std::string& name, Time now, std::vector<InputTrouble>& troubles) const {
   const auto add = [&](std::string_view cause, std::string_view what, bool blinds) {
     troubles.push_back({cause, fmt::format("{} {}", name, what), blinds});
   };
@@ -110,4 +110,4 @@ void FlowExporter::add_troubles(const std::string& name, Time now, std::vector<T
   add_contradictions(now, add);
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// One sender's part of a pool of bytes. It returns all that it has taken when it ends.
 class Quota {
@@ -36,4 +36,4 @@ class Quota {
   std::size_t taken_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

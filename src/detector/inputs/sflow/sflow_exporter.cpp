@@ -8,7 +8,7 @@
 
 #include "detector/inputs/sequence_numbers.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -31,7 +31,7 @@ constexpr std::uint32_t kUsualHeaderBytes = 128;
 constexpr std::uint32_t kWrappingBytes = 128;
 
 /// True if the same sample has come by another way, and not again because its agent or port has restarted its numbers.
-bool is_copy(std::uint64_t hash, const SampleStamp& stamp, std::optional<Time> restarted, Tally& tally) {
+bool is_copy(std::uint64_t hash, const SampleStamp& stamp, std::optional<Time> restarted, TrafficTally& tally) {
   const std::optional<SampleStamp> first = tally.recent_samples().exchange(hash, stamp);
   if (!first || first->arrived < restarted) {
     return false;
@@ -85,7 +85,8 @@ void SflowExporter::doubt_moves(Time now) {
   }
 }
 
-void SflowExporter::count(SflowArrival arrival, const Ticket& ticket, Time now, Unwrapper& unwrapper, Tally& tally) {
+void SflowExporter::count(SflowArrival arrival, const DatagramTicket& ticket, Time now, Unwrapper& unwrapper,
+                          TrafficTally& tally) {
   SflowDatagram& datagram = arrival.datagram;
   find_run(arrival, now);
   Run& run = runs_.front();
@@ -146,7 +147,7 @@ ExporterClock::Timing SflowExporter::date(Run& run, const SflowArrival& arrival,
   return timing;
 }
 
-bool SflowExporter::follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, Tally& tally) {
+bool SflowExporter::follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, TrafficTally& tally) {
   samples_.beat(now);
   follow_length(sample, now);
   if (run.ports.size() == kMostPorts) {
@@ -175,7 +176,7 @@ void SflowExporter::follow_length(FlowSample& sample, Time now) {
   }
 }
 
-void SflowExporter::sweep(Time now, Tally& tally) {
+void SflowExporter::sweep(Time now, TrafficTally& tally) {
   Time youngest;
   const auto is_steady = [now](const Run& run) { return run.samples(now) && run.datagram_count >= kEnoughToJudge; };
   for (Run& run : runs_) {
@@ -203,13 +204,13 @@ Duration SflowExporter::shortest_interval(Time now) const {
 }
 
 void SflowExporter::add_troubles(const std::string& name, std::optional<Duration> patience, Time now,
-                                 std::vector<Trouble>& troubles) const {
+                                 std::vector<InputTrouble>& troubles) const {
   add_losses(name, patience, now, troubles);
   add_doubts(name, now, troubles);
 }
 
 void SflowExporter::add_losses(const std::string& name, std::optional<Duration> patience, Time now,
-                               std::vector<Trouble>& troubles) const {
+                               std::vector<InputTrouble>& troubles) const {
   const auto add = [&](std::string_view cause, std::string_view what, bool blinds = true) {
     troubles.push_back({cause, fmt::format("{} {}", name, what), blinds});
   };
@@ -260,7 +261,7 @@ void SflowExporter::add_losses(const std::string& name, std::optional<Duration> 
   }
 }
 
-void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
+void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<InputTrouble>& troubles) const {
   const auto add = [&](std::string_view cause, std::string_view what, bool blinds = true) {
     troubles.push_back({cause, fmt::format("{} {}", name, what), blinds});
   };
@@ -288,4 +289,4 @@ void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<Tr
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -17,7 +17,7 @@
 #include "detector/inputs/sflow/sflow_port.hpp"
 #include "detector/inputs/sflow/sflow_sequence.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A datagram as it came.
 struct SflowArrival {
@@ -39,13 +39,13 @@ class SflowExporter {
   /// For a datagram whose bytes have come before.
   void note_copy(Time now);
   /// Counts the samples that have not come by another way.
-  void count(SflowArrival arrival, const Ticket& ticket, Time now, Unwrapper& unwrapper, Tally& tally);
+  void count(SflowArrival arrival, const DatagramTicket& ticket, Time now, Unwrapper& unwrapper, TrafficTally& tally);
   /// Gives up on the datagrams that are overdue.
-  void sweep(Time now, Tally& tally);
+  void sweep(Time now, TrafficTally& tally);
 
   /// `name` begins each sentence. `patience` is absent if its whole router is silent, which its listener reports.
   void add_troubles(const std::string& name, std::optional<Duration> patience, Time now,
-                    std::vector<Trouble>& troubles) const;
+                    std::vector<InputTrouble>& troubles) const;
   /// As ExporterClock's, for the runs that still send.
   [[nodiscard]] Duration shortest_interval(Time now) const;
   [[nodiscard]] bool has_sampled() const { return samples_.beaten(); }
@@ -80,11 +80,11 @@ class SflowExporter {
   [[nodiscard]] std::optional<Duration> hold() const { return counter_->declared().timeout; }
   ExporterClock::Timing date(Run& run, const SflowArrival& arrival, std::optional<std::uint32_t> previous_ms, Time now);
   /// True if the sample's bytes are like no other's.
-  bool follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, Tally& tally);
+  bool follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, TrafficTally& tally);
   void follow_length(FlowSample& sample, Time now);
   void add_losses(const std::string& name, std::optional<Duration> patience, Time now,
-                  std::vector<Trouble>& troubles) const;
-  void add_doubts(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
+                  std::vector<InputTrouble>& troubles) const;
+  void add_doubts(const std::string& name, Time now, std::vector<InputTrouble>& troubles) const;
 
   RouterCounter* counter_;
   std::uint64_t identity_;
@@ -108,4 +108,4 @@ class SflowExporter {
   Lately merged_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <utility>
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr std::uint32_t kLargestPortGap = 1U << 20U;
@@ -68,4 +68,4 @@ void SflowPort::follow_pool(const FlowSample& sample, Time now) {
   }
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -7,7 +7,7 @@
 #include "detector/inputs/pulse.hpp"
 #include "detector/inputs/sflow.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// A port may have a sampler for each direction. They may differ in their rates, and may or may not share their
 /// numbers, their pool and their count of drops.
@@ -49,4 +49,4 @@ class SflowPort {
   Lately capped_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

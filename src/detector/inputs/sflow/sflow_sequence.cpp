@@ -6,7 +6,7 @@
 
 #include "detector/inputs/sequence_numbers.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using std::chrono::milliseconds;
@@ -84,4 +84,4 @@ void SflowSequence::forget_past() {
   awaited_ = 0;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -9,7 +9,7 @@
 #include "detector/inputs/sflow.hpp"
 #include "tallycast/types.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// Many uptimes count whole seconds.
 inline constexpr Duration kLongestTick = std::chrono::milliseconds(1250);
@@ -69,4 +69,4 @@ class SflowSequence {
   Time awaited_until_;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

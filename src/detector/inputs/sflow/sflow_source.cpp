@@ -13,7 +13,7 @@
 #include "detector/inputs/sequence_numbers.hpp"
 #include "detector/inputs/sflow/sflow_exporter.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 constexpr ExporterSource::Protocol kProtocol{
@@ -51,7 +51,7 @@ struct SflowRouter {
     return &found->second;
   }
 
-  void sweep(Time now, Tally& tally) {
+  void sweep(Time now, TrafficTally& tally) {
     std::ranges::for_each(std::views::values(parts), [&](SflowExporter& part) { part.sweep(now, tally); });
     std::erase_if(parts, [now](const auto& part) { return part.second.datagrams().quiet_for(now) > kPartRemembered; });
   }
@@ -64,7 +64,7 @@ struct SflowRouter {
     return longest;
   }
 
-  void add_troubles(Time now, std::vector<Trouble>& troubles) const {
+  void add_troubles(Time now, std::vector<InputTrouble>& troubles) const {
     const std::string name = "The sFlow exporter " + router.name;
     counter.add_troubles(name, now, troubles);
     if (crowded.at(now)) {
@@ -109,7 +109,7 @@ class SflowSource final : public DecodingSource<SflowRouter> {
   explicit SflowSource(const ExporterOptions& options) : DecodingSource(kProtocol, options) {}
 
  private:
-  bool take(const Delivery& delivery, Time now, Tally& tally) override {
+  bool take(const RouterDatagram& delivery, Time now, TrafficTally& tally) override {
     std::optional<SflowDatagram> datagram = parse_sflow(delivery.bytes);
     if (!datagram) {
       return false;
@@ -135,7 +135,7 @@ class SflowSource final : public DecodingSource<SflowRouter> {
   }
 
   /// Gives the bits of the inputs that have had the datagram.
-  std::uint64_t note_bytes(std::uint64_t hash, Tally& tally) const {
+  std::uint64_t note_bytes(std::uint64_t hash, TrafficTally& tally) const {
     const std::uint64_t inputs = tally.recent_datagrams().exchange(hash, bit_).value_or(0);
     if (inputs != 0) {
       tally.recent_datagrams().exchange(hash, inputs | bit_);
@@ -150,4 +150,4 @@ class SflowSource final : public DecodingSource<SflowRouter> {
 
 std::unique_ptr<Source> open_sflow(const ExporterOptions& options) { return std::make_unique<SflowSource>(options); }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

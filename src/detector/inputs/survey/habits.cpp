@@ -11,7 +11,7 @@
 
 #include "detector/inputs/scale.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -36,7 +36,8 @@ void Habits::add(const Measurement& measured, Course course, std::size_t& ports_
   ++measurements_;
   rate_.include(measured.rate);
   const Passage& passage = measured.passage;
-  const std::uint32_t index = passage.input == 0 && passage.way != Way::kDeparture ? passage.sampled_at : passage.input;
+  const std::uint32_t index =
+      passage.input == 0 && passage.way != MeasuredWay::kDeparture ? passage.sampled_at : passage.input;
   if (course == Course::kOther) {
     return;
   }
@@ -54,7 +55,7 @@ void Habits::add(const Measurement& measured, Course course, std::size_t& ports_
   }
   ++port.to_tracked;
   ++port.ways.at(raw(passage.way));
-  port.lacks_outputs = port.lacks_outputs || (passage.way == Way::kArrival && passage.lacks_output);
+  port.lacks_outputs = port.lacks_outputs || (passage.way == MeasuredWay::kArrival && passage.lacks_output);
   port.flows.insert(static_cast<std::uint32_t>(flow_hash(measured.packet)));
   if (port.flows.size() > kFlowsKept) {
     port.flows.erase(std::prev(port.flows.end()));
@@ -72,7 +73,7 @@ void Habits::note_record(const FlowRecord& record) {
   }
 }
 
-std::vector<std::uint32_t> Habits::propose_border(Proposal& proposal) const {
+std::vector<std::uint32_t> Habits::propose_border(RouterProposal& proposal) const {
   std::string& value = proposal.keys["border_ports"];
   if (ports_.empty() || lacks_ports_) {
     value = kUntold;
@@ -105,7 +106,7 @@ std::vector<std::uint32_t> Habits::propose_border(Proposal& proposal) const {
   return border;
 }
 
-void Habits::propose_samples(const std::vector<std::uint32_t>& border, Proposal& proposal) const {
+void Habits::propose_samples(const std::vector<std::uint32_t>& border, RouterProposal& proposal) const {
   std::array<std::uint64_t, 4> ways{};
   bool lacks_outputs = false;
   for (const std::uint32_t index : border) {
@@ -114,23 +115,23 @@ void Habits::propose_samples(const std::vector<std::uint32_t>& border, Proposal&
     lacks_outputs = lacks_outputs || port.lacks_outputs;
     proposal.flows[index] = port.flows;
   }
-  const auto has = [&ways](Way way) { return ways.at(raw(way)) != 0; };
+  const auto has = [&ways](MeasuredWay way) { return ways.at(raw(way)) != 0; };
   Samples samples = Samples::kArrivals;
-  if (has(Way::kDeparture) && (has(Way::kUnshown) || (has(Way::kTurn) && lacks_outputs))) {
+  if (has(MeasuredWay::kDeparture) && (has(MeasuredWay::kUnshown) || (has(MeasuredWay::kTurn) && lacks_outputs))) {
     samples = Samples::kTwice;
     proposal.notes.emplace_back(
         R"(It measures departures, and does not always show which those are. "twice" is right only if it measures )"
         "every port both ways. It is better to have it measure only arrivals.");
-  } else if (has(Way::kDeparture)) {
-    samples = has(Way::kArrival) || has(Way::kTurn) ? Samples::kBoth : Samples::kDepartures;
-  } else if (has(Way::kUnshown) || has(Way::kTurn)) {
+  } else if (has(MeasuredWay::kDeparture)) {
+    samples = has(MeasuredWay::kArrival) || has(MeasuredWay::kTurn) ? Samples::kBoth : Samples::kDepartures;
+  } else if (has(MeasuredWay::kUnshown) || has(MeasuredWay::kTurn)) {
     proposal.notes.emplace_back(
         R"(It does not show in which direction it measures. If that is both ways, write samples = "twice".)");
   }
   proposal.keys["samples"] = quoted(kSamplesNames.at(raw(samples)));
 }
 
-void Habits::propose_sampling(bool has_flows, Proposal& proposal) const {
+void Habits::propose_sampling(bool has_flows, RouterProposal& proposal) const {
   std::string& value = proposal.keys["sampling"];
   if (has_flows && factor_ > 1 && static_cast<double>(factor_) <= kSparsestRate && changes_ >= kTellingChanges &&
       (rate_.most <= 1 || rate_.most == static_cast<double>(factor_))) {
@@ -150,7 +151,7 @@ void Habits::propose_sampling(bool has_flows, Proposal& proposal) const {
   }
 }
 
-void Habits::propose_timeout(Proposal& proposal) const {
+void Habits::propose_timeout(RouterProposal& proposal) const {
   const auto* const usual = std::ranges::find_if(kUsualTimeouts, [this](Duration one) { return one + 2s >= oldest_; });
   const bool is_told = oldest_ != Duration{} && usual != kUsualTimeouts.end();
   proposal.keys["timeout_ms"] = is_told ? std::to_string(*usual / 1ms) : std::string(kUntold);
@@ -160,8 +161,8 @@ void Habits::propose_timeout(Proposal& proposal) const {
                                         "inactive timeouts as low as they go, and write the longer as timeout_ms.");
 }
 
-Proposal Habits::propose(bool is_sflow) const {
-  Proposal proposal;
+RouterProposal Habits::propose(bool is_sflow) const {
+  RouterProposal proposal;
   const bool has_flows = !is_sflow && (has_flows_ || measurements_ == 0);
   const Sends of_records = has_flows ? Sends::kFlows : Sends::kHeaders;
   proposal.keys["sends"] = quoted(kSendsNames.at(raw(is_sflow ? Sends::kSflow : of_records)));
@@ -186,4 +187,4 @@ Proposal Habits::propose(bool is_sflow) const {
   return proposal;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

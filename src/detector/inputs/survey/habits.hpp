@@ -13,12 +13,12 @@
 #include "detector/inputs/ipfix/ipfix_record.hpp"
 #include "detector/inputs/measuring.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 /// The value of a key that could not be found out. No cluster file with it is accepted.
 inline constexpr std::string_view kUntold = R"("?")";
 
-struct Proposal {
+struct RouterProposal {
   /// The keys of an [[exporter]], each with its value in TOML.
   std::map<std::string, std::string> keys;
   /// Whole sentences, on what was not sure.
@@ -40,11 +40,11 @@ class Habits {
   void note_unread() { has_unread_ = true; }
 
   [[nodiscard]] std::uint64_t measurements() const { return measurements_; }
-  [[nodiscard]] Proposal propose(bool is_sflow) const;
+  [[nodiscard]] RouterProposal propose(bool is_sflow) const;
 
  private:
   struct Port {
-    /// Of the traffic to tracked prefixes, by Way.
+    /// Of the traffic to tracked prefixes, by MeasuredWay.
     std::array<std::uint64_t, 4> ways{};
     bool lacks_outputs = false;
     std::uint64_t to_tracked = 0;
@@ -53,10 +53,10 @@ class Habits {
   };
 
   /// Gives the ports that it has chosen.
-  std::vector<std::uint32_t> propose_border(Proposal& proposal) const;
-  void propose_samples(const std::vector<std::uint32_t>& border, Proposal& proposal) const;
-  void propose_sampling(bool has_flows, Proposal& proposal) const;
-  void propose_timeout(Proposal& proposal) const;
+  std::vector<std::uint32_t> propose_border(RouterProposal& proposal) const;
+  void propose_samples(const std::vector<std::uint32_t>& border, RouterProposal& proposal) const;
+  void propose_sampling(bool has_flows, RouterProposal& proposal) const;
+  void propose_timeout(RouterProposal& proposal) const;
 
   std::uint64_t measurements_ = 0;
   std::map<std::uint32_t, Port> ports_;
@@ -73,4 +73,4 @@ class Habits {
   std::uint64_t last_count_ = 0;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

@@ -4,7 +4,7 @@
 
 #include "detector/inputs/sflow.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 namespace {
 
 /// A router that still sends has been heard within this.
@@ -20,7 +20,7 @@ bool begins_with_templates(Bytes bytes) {
 
 }  // namespace
 
-void Survey::begin(Time now, Duration length) {
+void RouterSurvey::begin(Time now, Duration length) {
   until_ = now + length;
   std::erase_if(heard_, [now](const auto& one) { return now - one.second.last > kRemembered; });
   for (Heard& heard : std::views::values(heard_)) {
@@ -30,7 +30,7 @@ void Survey::begin(Time now, Duration length) {
   is_crowded_ = false;
 }
 
-Survey::Heard* Survey::place_for(ExportProtocol protocol, const Sender& sender, Time now) {
+RouterSurvey::Heard* RouterSurvey::place_for(ExportProtocol protocol, const Sender& sender, Time now) {
   if (heard_.size() == kMostSenders && !heard_.contains({protocol, sender})) {
     if (now >= next_clearing_) {
       next_clearing_ = now + kRecent;
@@ -48,13 +48,13 @@ Survey::Heard* Survey::place_for(ExportProtocol protocol, const Sender& sender, 
   return &heard;
 }
 
-void Survey::add(Heard& heard, const Measurement& measured, absl::FunctionRef<bool(const Address&)> is_tracked) {
+void RouterSurvey::add(Heard& heard, const Measurement& measured, absl::FunctionRef<bool(const Address&)> is_tracked) {
   using enum Habits::Course;
   const Habits::Course otherwise = is_tracked(measured.packet.source) ? kFromTracked : kOther;
   heard.habits.add(measured, is_tracked(measured.packet.destination) ? kToTracked : otherwise, ports_left_);
 }
 
-void Survey::hear(const Datagram& datagram, Time now, absl::FunctionRef<bool(const Address&)> is_tracked) {
+void RouterSurvey::hear(const Datagram& datagram, Time now, absl::FunctionRef<bool(const Address&)> is_tracked) {
   const bool is_on = now < until_;
   if (datagram.protocol == ExportProtocol::kSflow) {
     const std::optional<SflowDatagram> parsed = is_on ? parse_sflow(datagram.bytes) : std::nullopt;
@@ -85,14 +85,14 @@ void Survey::hear(const Datagram& datagram, Time now, absl::FunctionRef<bool(con
   }
   for (FlowRecord& record : flows.records) {
     if (is_on && record.packet.kind == Packet::Kind::kIp) {
-      record.passage.way = record.only_seems_to_depart() ? Way::kUnshown : record.passage.way;
+      record.passage.way = record.only_seems_to_depart() ? MeasuredWay::kUnshown : record.passage.way;
       add(*heard, record, is_tracked);
       heard->habits.note_record(record);
     }
   }
 }
 
-std::vector<Survey::Finding> Survey::findings(Time now) const {
+std::vector<RouterSurvey::Finding> RouterSurvey::findings(Time now) const {
   std::vector<Finding> all;
   for (const auto& [name, heard] : heard_) {
     const auto since_ms = static_cast<std::uint32_t>((now - heard.last) / std::chrono::milliseconds(1));
@@ -103,4 +103,4 @@ std::vector<Survey::Finding> Survey::findings(Time now) const {
   return all;
 }
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

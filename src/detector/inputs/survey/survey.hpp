@@ -15,12 +15,12 @@
 #include "detector/inputs/router.hpp"
 #include "detector/inputs/survey/habits.hpp"
 
-namespace tallycast::ingest {
+namespace tallycast::detector {
 
 inline constexpr Duration kLongestSurvey = std::chrono::hours(1);
 
 /// Anyone can send to a listener, so all that it keeps is bounded: about 70 MiB at most.
-class Survey {
+class RouterSurvey {
  public:
   static constexpr std::size_t kMostSenders = 4096;
 
@@ -38,7 +38,7 @@ class Survey {
     std::uint64_t measurements = 0;
     /// Only sFlow gives it. It wraps after 49 days.
     std::optional<std::uint32_t> uptime_ms;
-    Proposal proposal;
+    RouterProposal proposal;
   };
 
   /// Forgets what it has found. Between surveys it only learns templates and options, which may come rarely.
@@ -73,4 +73,4 @@ class Survey {
   bool is_crowded_ = false;
 };
 
-}  // namespace tallycast::ingest
+}  // namespace tallycast::detector

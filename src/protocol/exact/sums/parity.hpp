@@ -1,4 +1,5 @@
-// Spare pages, from which a replica rebuilds the pages of a rollup that it has lost. docs/wire.md has the code.
+// Spare pages, from which a replica rebuilds the pages of a rollup that it has lost. docs/internals/wire.md has the
+// code.
 #pragma once
 
 #include <cstdint>

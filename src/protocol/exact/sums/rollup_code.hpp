@@ -1,4 +1,4 @@
-// The coding of a rollup's keys. docs/wire.md has the layout.
+// The coding of a rollup's keys. docs/internals/wire.md has the layout.
 //
 // A page carries the low bits of each new total, as many as its growth since the rollup's first vector has. Whoever
 // holds the total at any vector between the two can work out the rest: it is the least number, from theirs up, with

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "migrations/ledger/old_formats.hpp"
 #include "protocol/exact/ledger/image.hpp"
-#include "protocol/exact/ledger/old_formats.hpp"
 
 namespace tallycast {
 namespace {

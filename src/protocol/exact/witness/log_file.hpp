@@ -1,4 +1,4 @@
-// How the writes to a log lie in its file, which may have held an earlier log. docs/wire.md has the layout.
+// How the writes to a log lie in its file, which may have held an earlier log. docs/internals/wire.md has the layout.
 #pragma once
 
 #include <cstdint>

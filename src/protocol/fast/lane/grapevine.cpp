@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kActedOn = 2s;
 /// News spreads well within this time, and a rival tells of itself for longer before it signals.
 constexpr Duration kSpreads = 1500ms;
-/// As in service::Rivals: a number counts as rising for this long, and a replica that hears nothing for as long stops
+/// As in detector::Rivals: a number counts as rising for this long, and a replica that hears nothing for as long stops
 /// signalling the routers that it may have lost.
 constexpr Duration kRiseLasts = 2s;
 /// A node sees within this time of its first rumour which numbers are rising.

@@ -1,4 +1,4 @@
-// What a meter tells the others of the regions that it hears. docs/wire.md describes it.
+// What a meter tells the others of the regions that it hears. docs/internals/wire.md describes it.
 #pragma once
 
 #include <array>

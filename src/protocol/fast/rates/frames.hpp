@@ -1,4 +1,4 @@
-// A report of rates on the wire. docs/wire.md describes it.
+// A report of rates on the wire. docs/internals/wire.md describes it.
 #pragma once
 
 #include <cstdint>

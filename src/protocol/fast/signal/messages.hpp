@@ -1,4 +1,4 @@
-// The fast lane's messages. docs/wire.md describes them.
+// The fast lane's messages. docs/internals/wire.md describes them.
 #pragma once
 
 #include <array>

@@ -7,7 +7,7 @@
 namespace tallycast {
 
 /// Every Hello and Welcome has the greatest of each number that its sender has met. So a number reaches every replica
-/// whose signals can meet those of its author in a meter. The lane gives them no meaning; see service::Rivals.
+/// whose signals can meet those of its author in a meter. The lane gives them no meaning; see detector::Rivals.
 struct Rumour {
   std::uint64_t revision = 0;
   std::uint32_t stand_ins = 0;

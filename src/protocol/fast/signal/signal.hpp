@@ -1,4 +1,4 @@
-// What a replica tells the meters of a tick. docs/wire.md describes it.
+// What a replica tells the meters of a tick. docs/internals/wire.md describes it.
 #pragma once
 
 #include <algorithm>

@@ -1,0 +1,73 @@
+#include "detector/owners/bequests.hpp"
+
+#include <chrono>
+#include <ranges>
+#include <utility>
+
+namespace tallycast::detector {
+namespace {
+
+/// In the whole table, which every replica reads.
+constexpr std::size_t kMostNames = 16'384;
+/// The inputs look ten times a second.
+constexpr Duration kSearchTakes = std::chrono::seconds(1);
+
+}  // namespace
+
+void plan_bequests(std::uint16_t id, OwnerTable& table, ExporterGates& gates) {
+  gates.each([&](const Router& router, ExporterGate& gate) {
+    const auto holding = table.holdings.find(router.senders.front());
+    if (holding == table.holdings.end()) {
+      return;
+    }
+    std::optional<Will>& will = holding->second.will;
+    if (will && will->bequest.made == gate.estate.inherited.made) {
+      will.reset();
+    }
+    if (!gate.estate.leaving || (will && will->bequest.made == gate.estate.leaving->made)) {
+      return;
+    }
+    gate.estate.heir = gate.estate.heir.value_or(holding->second.holder);
+    Will next{gate.estate.heir.value_or(id), *gate.estate.leaving};
+    next.bequest.sets += will ? will->bequest.sets : 0;
+    std::size_t names = next.bequest.names.size();
+    for (const RouterHolding& other : std::views::values(table.holdings)) {
+      names += other.will ? other.will->bequest.names.size() : 0;
+    }
+    if (next.heir == id || names > kMostNames) {
+      next.bequest.names.clear();
+    }
+    will = std::move(next);
+  });
+}
+
+bool make_bequest(Estate& estate, Time unix_now) {
+  Bequest bequest{std::chrono::floor<std::chrono::microseconds>(unix_now)};
+  for (const auto& [ticket, name] : std::exchange(estate.unread, {})) {
+    const std::optional<Fate> fate = ticket.present_fate();
+    bequest.sets += fate != Fate::kOthers ? 1 : 0;
+    if (name && fate == Fate::kCounted) {
+      bequest.names.insert(*name);
+    }
+  }
+  estate.heir.reset();
+  estate.leaving = bequest.sets != 0 ? std::optional(std::move(bequest)) : std::nullopt;
+  return estate.leaving.has_value();
+}
+
+void inherit_bequests(std::uint16_t id, const OwnerTable& table, ExporterGates& gates, Time now) {
+  gates.each([&](const Router& router, ExporterGate& gate) {
+    const auto found = table.holdings.find(router.senders.front());
+    if (found == table.holdings.end() || found->second.holder != id || !found->second.will) {
+      return;
+    }
+    const auto& [heir, bequest] = *found->second.will;
+    if (Bequest& own = gate.estate.inherited; own.made != bequest.made) {
+      // Only one replica may go by the names, and the first may have done so.
+      own = {bequest.made, own.sets + bequest.sets, heir == id ? bequest.names : decltype(bequest.names)()};
+      gate.estate.sought_until = now + kSearchTakes;
+    }
+  });
+}
+
+}  // namespace tallycast::detector

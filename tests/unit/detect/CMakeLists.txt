@@ -1,1 +1,0 @@
-tallycast_test(detect_test tallycast_detect)

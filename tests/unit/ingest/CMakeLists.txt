@@ -1,1 +1,0 @@
-tallycast_test(ingest_test tallycast_ingest tallycast_process)

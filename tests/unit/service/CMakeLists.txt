@@ -1,1 +1,0 @@
-tallycast_test(service_test tallycast_service tallycast_process)
