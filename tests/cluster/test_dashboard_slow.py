@@ -19,7 +19,7 @@ PROMETHEUS = "127.0.0.1:9090"
 
 @contextmanager
 def prometheus(site, nodes):
-    (manual,) = re.findall(r"```yaml\n(.*?)```", (ROOT / "docs/monitoring.md").read_text(), re.S)
+    (manual,) = re.findall(r"```yaml\n(.*?)```", (ROOT / "docs/operations.md").read_text(), re.S)
     targets = json.dumps([node.url.removeprefix("https://") for node in nodes])
     (site / "alerts.yml").symlink_to(ROOT / "packaging/prometheus/alerts.yml")
     (site / "prometheus.yml").write_text(

@@ -1,4 +1,4 @@
-"""Runs every shell block of docs/deploy.md word for word, under load, and checks that no count was lost.
+"""Runs each `sh` block of docs/deploy.md and operations.md word for word under load, and checks that nothing is lost.
 
 One ingress is down until the last block, and so misses the founding, the upgrade, the new key and a restore.
 Each host has its own /etc, /usr and /var, laid over this machine's, so apt really installs the package. The programs in
@@ -79,7 +79,7 @@ def main(program):
         give_own_files(host)
     prepare_workstation(program, hosts)
 
-    guide = (HERE / "../../docs/deploy.md").read_text()
+    guide = "".join((HERE / "../../docs" / page).read_text() for page in ("deploy.md", "operations.md"))
     *steps, return_of_ingress = re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL)
     script = "".join([*steps, BACKUP_AND_RESTORE, return_of_ingress, "touch returned"])
     environment = {**os.environ, "PATH": f"{HERE}/stand_ins:{os.environ['PATH']}", "LAYERS": f"{Path.cwd()}/layers"}

@@ -53,7 +53,7 @@ Node = tuple[str, int]
 
 def example_of_the_manual() -> tuple[str, str]:
     """The texts of hosts.csv and paths.csv."""
-    hosts, paths = re.findall(r"```csv\n(.*?)```", (HERE.parents[1] / "docs/regions.md").read_text(), re.DOTALL)
+    hosts, paths = re.findall(r"```csv\n(.*?)```", (HERE.parents[1] / "docs/deploy.md").read_text(), re.DOTALL)
     return hosts, paths
 
 
