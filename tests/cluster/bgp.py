@@ -21,8 +21,8 @@ def free_port():
 
 
 def from_manual(first_words):
-    """The block of docs/routes.md that starts with these words."""
-    blocks = re.findall(r"^```\w*\n(.*?)^```", (ROOT / "docs/routes.md").read_text(), re.S | re.M)
+    """The block of docs/responses.md that starts with these words."""
+    blocks = re.findall(r"^```\w*\n(.*?)^```", (ROOT / "docs/responses.md").read_text(), re.S | re.M)
     return next(block for block in blocks if block.startswith(first_words))
 
 
