@@ -4,7 +4,7 @@
 
 The simulator and the unit tests were written with the source open, and share its assumptions. This check was written by
 a model that read only the promises, the interfaces and `docs/`, and drives real processes.
-[testing.md](../docs/testing.md#the-history-checker) describes it. All runs below were on a shared 32-core machine whose load average lay
+[testing.md](../docs/internals/testing.md#the-history-checker) describes it. All runs below were on a shared 32-core machine whose load average lay
 between 20 and 107.
 
 ## Making a total say what is in it

@@ -11,7 +11,7 @@ The benchmark hid that: it excused a witness that never served again, and the co
 | --- | --- |
 | Five witnesses | It survives more, but costs two more disks and streams at all times, and the same stop comes one failure later. |
 | A command that drops a witness | Nobody is there to give it within seconds. |
-| Fence and seal | Chosen. [The manual](../docs/protocol.md#a-lost-witness) has the rules. It costs nothing while all three run. |
+| Fence and seal | Chosen. [The manual](../docs/internals/protocol.md#a-lost-witness) has the rules. It costs nothing while all three run. |
 | The same, but the third may return through one survivor | It would let a witness that was only cut off replace a survivor that has died. But the other survivor may itself be only cut off, and still vouch. `NO_RETURN_THROUGH_BOTH` finds the loss. |
 
 So a fence has a price, and its time is a trade. With a closed port there is none, since a new process needs both others anyway. With a silent host, a short wait loses if a survivor dies during the cut and stays

@@ -26,7 +26,7 @@ size of the worst fault so far, but did not trace a whole soak to prove it.
 
 A node that forgot a life would take a late copy of its first update for new, and count it twice. To forget safely, all nodes would
 have to agree on a floor for each publisher, and the digest in receipts and the snapshot's format would change with it. That is
-too much for 5 MiB in 10,000 starts, so [deploy.md](../docs/deploy.md#upgrade) states the cost.
+too much for 5 MiB in 10,000 starts, so [deploy.md](../docs/operations.md#upgrade) states the cost.
 
 ## What the loop found
 

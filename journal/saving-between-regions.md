@@ -12,7 +12,7 @@ Release 0.10.0 saved 0.5 of the 40 million entries a second in `world`, and ackn
 
 ## The design
 
-One history stays, with three witnesses. [docs/fabric.md](../docs/fabric.md#regions) has the rules. The choices were these.
+One history stays, with three witnesses. [docs/fabric.md](../docs/internals/fabric.md#regions) has the rules. The choices were these.
 
 | question | chosen | other ways, and why not |
 | --- | --- | --- |

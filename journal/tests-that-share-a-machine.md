@@ -20,7 +20,7 @@ eight at a time. They now run on two thirds of the cores.
 
 `history.sums` twice failed under the thread sanitizer with "P6 carried forward": all three replicas were still named as holding counts back a minute after a spray.
 We feared a backlog that never drains. It was the run's steady traffic, of 60,000 sFlow samples a second at each replica, which the starved input threads could not keep up with.
-A replica that is over 300 ms behind on its inputs is named as a holder, as [the manual](../docs/overload.md#held-counts) says.
+A replica that is over 300 ms behind on its inputs is named as a holder, as [the manual](../docs/internals/overload.md#held-counts) says.
 
 - In the second failed run, 225 of the first 243 reads named holders, before the spray. The spray's totals did not change in the last 50 s of the wait. All five comparisons of the replicas, for which the traffic stops, agreed after 1 s.
 - It failed again at the first try on 20 cores at a load of 40 to 90. Holders were named to the end, while `held_keys` was 0 at every replica.

@@ -21,7 +21,7 @@ Slowing down meant longer ticks, and a longer tick is a larger burst. The status
 
 ## What we built
 
-[docs/overload.md](../../docs/overload.md) has the rules. The choices that were not obvious:
+[docs/overload.md](../../docs/internals/overload.md) has the rules. The choices that were not obvious:
 
 - **A dense table for held counts,** touched at start. A hash table would be smaller in an outage, but a spray reaches every key, and 400
   replicas that fault pages in together stall the machine.

@@ -3,7 +3,7 @@
 This was the manual's performance page at release 0.2.0, where every replica took every update. It stays here for comparison.
 
 The main figure is the **flag p99**: from a flood's first packet to the flag at the slowest replica. At twice the limit,
-15 ms of it are the window and the tick. [testing.md](../../docs/testing.md#the-report) defines every figure. [peers-0.3.0.md](peers-0.3.0.md) compares
+15 ms of it are the window and the tick. [testing.md](../../docs/internals/testing.md#the-report) defines every figure. [peers-0.3.0.md](peers-0.3.0.md) compares
 with Valkey and NATS, and [fleet-0.3.0.md](fleet-0.3.0.md) has the runs across machines.
 
 ## Method
@@ -39,7 +39,7 @@ Misses are in bold. Where there are two sets of three runs, the second came 20 m
 
 **`box-400` meets its targets only while the host is fast.** These runs took 24 to 27 of the 32 cores, mostly waiting for memory.
 When the same work takes 22, the flag p99 is about 20 ms and the apply p99 about 5, as in the [runs beside the brokers](peers-0.3.0.md).
-Much past 27 the replicas are [overloaded](../../docs/overload.md).
+Much past 27 the replicas are [overloaded](../../docs/internals/overload.md).
 
 `kestrel-sample`'s two worst fresh shares come from the first 0.3 s of traffic, when the load jumps from nothing to full. The third
 comes from one stall of under 50 ms. Neither has been traced.
@@ -79,7 +79,7 @@ Two more single runs of 4 s had exact totals and missed no flood:
 | `box-400` with 1,000 replicas at 200 Gbit/s and a limit of 5, sampled by 20 subscribers | 20.6 | 4.0 | 1 | 0.09 |
 | `smoke` with 44,000 of 2 million prefixes in each tick of its 8 replicas, at 24 Gbit/s and a limit of 5 | 22.4 | 6.6 | 1 | 0.36 |
 
-With more such ticks than the subscribers can merge, publishers [hold the light entries back](../../docs/overload.md).
+With more such ticks than the subscribers can merge, publishers [hold the light entries back](../../docs/internals/overload.md).
 
 ## Distance
 

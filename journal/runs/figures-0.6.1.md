@@ -11,7 +11,7 @@ The machine's host was busy: in each run the cores waited for it for 60 to 312 s
 | Worst flag in ms | 199, 105, 30 | 128, 38, 85 |
 | Million entries a second | 3.0, 0, 7.5 | 0, 5.2, 5.6 |
 
-The [manual's figures](../../docs/performance.md#kestrels-whole-load) are of d621064 and f3bbbbb, alternately, on a quieter host.
+The [manual's figures](../../docs/performance.md) are of d621064 and f3bbbbb, alternately, on a quieter host.
 
 ## Seeds
 

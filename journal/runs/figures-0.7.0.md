@@ -15,7 +15,7 @@ These runs took 15 s, and so end before the switch is killed. The skeleton took 
 
 ## The release
 
-The [manual's figures](../../docs/performance.md#kestrels-whole-load) are of 5208c7cb and 644b0d9, at full length. The former adds the [leaner tick](../lean-tick.md), the [light turns](../fixed-cost-of-a-tick.md)
+The [manual's figures](../../docs/performance.md) are of 5208c7cb and 644b0d9, at full length. The former adds the [leaner tick](../lean-tick.md), the [light turns](../fixed-cost-of-a-tick.md)
 and the [recycled log](../recycled-log.md). The machine is full either way, so their gain shows as entries and not as cores: 10.5 to 12.7 million a second against 8.6 to 10.1. They were not timed apart at this size.
 Later runs of 12 s on cebb13d3, on another machine, took in only 6.5 to 8.7 million, and one had a flag p99 of 24.9 ms.
 

@@ -4,7 +4,7 @@
 
 Release 0.3.0 added aggregators, shards and a new way to hold counts back, and the [history checker](../independent-check.md) knew
 none of them. A model that wrote none of the program extended it from the promises and the manual, and read the source only to
-explain what a run had found. [testing.md](../../docs/testing.md#the-history-checker) describes the result.
+explain what a run had found. [testing.md](../../docs/internals/testing.md#the-history-checker) describes the result.
 
 ## What had to be invented
 
