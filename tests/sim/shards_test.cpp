@@ -248,6 +248,19 @@ class ShardedWorld final : private Observer {
   std::map<UpdateId, std::vector<Entry>> unsaved_;
 };
 
+// A program's thread may ask between a datagram and the next poll.
+TEST(Readiness, AReplicaTakesAPublishFromTheMomentThatItIsReady) {
+  rig::Machines machines;
+  machines.run(500, [&](std::size_t /*from*/, std::size_t /*to*/, Bytes /*datagram*/) {
+    for (const ShardedReplica* const replica : machines.replicas) {
+      ASSERT_TRUE(replica->accepts(0) || !replica->status(machines.now).ready);
+    }
+  });
+  for (const ShardedReplica* const replica : machines.replicas) {
+    EXPECT_TRUE(replica->status(machines.now).ready);
+  }
+}
+
 class ShardSeeds : public testing::TestWithParam<std::uint32_t> {};
 
 INSTANTIATE_TEST_SUITE_P(Runs, ShardSeeds, testing::Range(1U, 9U));

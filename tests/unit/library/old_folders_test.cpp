@@ -63,7 +63,7 @@ TEST_F(OldFolders, EveryDiskVersionOpensWithItsTotals) {
     }
     // The publisher of those updates starts beside whatever its folder has, and adds nothing.
     const auto writer = join(0);
-    save(*writer, 1, {});
+    ASSERT_EQ(writer->variable("traffic").publish(std::array{Entry{Key{1}, {}}}).get().outcome, Outcome::kSaved);
     EXPECT_TRUE(holds(*reader, {kCheckpoint, kLog}));
   }
 }

@@ -134,10 +134,17 @@ void ShardedReplica::end_turn(Time now) {
     const Publisher& publisher = shard.machine.publisher();
     shard.is_accepting.store(publisher.accepting(now), std::memory_order_relaxed);
     shard.is_idle.store(publisher.is_idle(now), std::memory_order_relaxed);
+    shard.had_life = publisher.life() != Life{};
     may_flag_ = may_flag_ || shard.machine.caught_up();
   }
   may_flag_ = (may_flag_ || only_publishes_somewhere()) && !superseded();
   host_->on_turn(now);
+}
+
+NodeStatus ShardedReplica::status(Time now) const {
+  NodeStatus status = Multiplexer::status(now);
+  status.ready = status.ready && std::ranges::all_of(shards_, &Shard::had_life);
+  return status;
 }
 
 bool ShardedReplica::only_publishes_somewhere() {

@@ -37,6 +37,8 @@ class ShardedReplica final : public Multiplexer {
   /// In their place, where the Ticker is another thread's: the next poll calls Observer::on_tick for the counts.
   void expect_tick(Time due) { tick_due_ = std::min(tick_due_, due); }
   Time poll(Time now) override;
+  /// It is not ready until publish() knows that it has registered, which takes a poll.
+  [[nodiscard]] NodeStatus status(Time now) const override;
   /// As in Publisher, just before a poll. At a replica that takes updates, the poll does it.
   void publish_early(Time now);
   /// Only publishes the tick that is expected. It runs no timer, and changes no total.
@@ -108,6 +110,7 @@ class ShardedReplica final : public Multiplexer {
     /// For publish(): the Publisher's word at the last poll, and the number that it will give the next call.
     std::atomic<bool> is_accepting{false};
     std::atomic<bool> is_idle{false};
+    bool had_life = false;
     std::uint64_t next_call = 0;
     /// For deal().
     std::vector<Entry> dealt;
