@@ -16,7 +16,7 @@
 
 namespace tallycast {
 
-/// One count or level. docs/monitoring.md lists them.
+/// One count or level. docs/internals/metrics.md lists them.
 struct Metric {
   std::string_view name;
   std::string_view help;

@@ -75,14 +75,12 @@ TEST(Metrics, EachFieldIsListedOnce) {
   EXPECT_THAT(listed, testing::UnorderedElementsAreArray(values));
 }
 
-// If this fails, add the metric's row to docs/monitoring.md, or take it out.
+// If this fails, add the metric's row to docs/internals/metrics.md, or take it out.
 TEST(Metrics, TheManualListsExactlyTheLibrarys) {
-  std::ifstream manual(TALLYCAST_SOURCE_DIR "/docs/monitoring.md");
+  std::ifstream manual(TALLYCAST_SOURCE_DIR "/docs/internals/metrics.md");
   std::set<std::string> documented;
-  bool in_library = false;
   for (std::string line; std::getline(manual, line);) {
-    in_library = line.starts_with("## ") ? line == "## The protocol's metrics" : in_library;
-    if (in_library && line.starts_with("| `")) {
+    if (line.starts_with("| `")) {
       documented.insert(line.substr(0, line.find('|', line.find('|', 1) + 1)));
     }
   }
