@@ -80,9 +80,13 @@ def check_records(events: Events) -> Iterator[tuple[float, str]]:
         if len(records) != 1:
             yield flood["t0"], "- " * (not records) + f"{name} has {len(records)} records."
         for one in records:
-            early, late = (datetime.fromisoformat(one[key] or "2100-01-01Z").timestamp() for key in ("started", "ended"))
+            early, late = (
+                datetime.fromisoformat(one[key] or "2100-01-01Z").timestamp() for key in ("started", "ended")
+            )
             peak, missing = one["peak"]["packets_per_s"] / flood["pps"], one.get("missing_ingresses")
-            text = f"{name} has {one['victim']}, {early - start:+.2f} s, {late - end:+.2f} s, peak {peak:.2f}, {missing}."
+            text = (
+                f"{name} has {one['victim']}, {early - start:+.2f} s, {late - end:+.2f} s, peak {peak:.2f}, {missing}."
+            )
             # A late step and the next can share one window of 20 ms.
             if one["victim"] not in (None, flood["victim"]) or early < start - 1 or late > end + 1 or peak > 2.5:
                 yield flood["t0"], text

@@ -201,11 +201,19 @@ class Network:
             left_out = status["metrics"].get("traffic_left_out_packets", 0)
             counts = [one.get("name") for one in status.get("exporters", []) if one.get("owner") == id]
             self.hosts.note(
-                "status", replica=id, life=life, left_out=left_out, causes=causes, counts=counts, text=status["problems"]
+                "status",
+                replica=id,
+                life=life,
+                left_out=left_out,
+                causes=causes,
+                counts=counts,
+                text=status["problems"],
             )
         code, answer = self.hosts.call(node, "/v1/bans", limit=1)
         if code == 200:
-            self.hosts.note("bans", t0=t0, replica=id, fresh=answer["fresh"], bans=[b["prefix"] for b in answer["bans"]])
+            self.hosts.note(
+                "bans", t0=t0, replica=id, fresh=answer["fresh"], bans=[b["prefix"] for b in answer["bans"]]
+            )
         alerts = self.hosts.call(node, "/v1/alerts?count=30", limit=1)[1].get("alerts", [])
         self.hosts.note("alerts", replica=id, prefixes=sorted({one["prefix"] for one in alerts}))
 

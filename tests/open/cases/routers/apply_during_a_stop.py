@@ -25,7 +25,9 @@ def declare(**keys):
 
 
 def counts(id):
-    return id in [one["owner"] for one in cluster.replicas[id].get("/v1/status")["exporters"] if one["from"] == "127.0.0.1"]
+    return id in [
+        one["owner"] for one in cluster.replicas[id].get("/v1/status")["exporters"] if one["from"] == "127.0.0.1"
+    ]
 
 
 with tempfile.TemporaryDirectory() as folder:
