@@ -23,7 +23,7 @@ CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
 FIRST_IPFIX_PORT = 3000
 # A Register that names its cluster. The life is encrypted, but the same answers give a starting replica both.
-# The offsets are those of docs/wire.md, in bits from the UDP header.
+# The offsets are those of docs/internals/wire.md, in bits from the UDP header.
 ASKS_FOR_LIFE = "@th,232,8 20 @th,320,32 != 0"
 
 

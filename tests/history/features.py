@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Adds limits for hosts, flow records, responses, `apply` and `join` to operations.py. See docs/testing.md."""
+"""Adds limits for hosts, flow records, responses, `apply` and `join` to operations.py. See README.md."""
 
 import argparse
 import asyncio

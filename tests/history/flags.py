@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records and checks the flags, followed totals and outcomes of the C library under faults. See docs/testing.md."""
+"""Records and checks the flags, followed totals and outcomes of the C library under faults. See README.md."""
 
 import argparse
 import asyncio

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records what the threads of programs that embed the library see under faults, and checks it. See docs/testing.md."""
+"""Records what the threads of programs that embed the library see under faults, and checks it. See README.md."""
 
 import argparse
 import asyncio

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records and checks prefix changes, orders, lost folders, backups and restores under load. See docs/testing.md."""
+"""Records and checks prefix changes, orders, lost folders, backups and restores under load. See README.md."""
 
 import argparse
 import asyncio

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records what clients see of a real cluster under faults, and checks it against the promises. See docs/testing.md."""
+"""Records what clients see of a real cluster under faults, and checks it against the promises. See README.md."""
 
 import argparse
 import asyncio

@@ -224,8 +224,8 @@ class Clients:
         self.export(headers, 7, 0.008, end)
 
     def calm(self, seconds: float) -> None:
-        """The router goes on with a trickle. If it fell silent, its last floods' bans would stay, unconfirmed."""
-        self.export([sampled_header("192.0.2.9/32")], 1, 0.2, now() + seconds)
+        """The router goes on with a trickle to a tracked host. Without it, the last bans would stay unconfirmed."""
+        self.export([sampled_header(host_in(1))], 1, 0.2, now() + seconds)
 
     def export(self, headers: list[bytes], samples: int, gap: float, end: float) -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as router:

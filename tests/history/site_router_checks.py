@@ -28,7 +28,7 @@ def check_totals(events: Events) -> Iterator[tuple[float, str]]:
     totals = events["totals"][0]["totals"]
     if any(one["totals"] != totals for one in events["totals"]):
         yield events["totals"][0]["t1"], "The replicas' totals differ."
-    deaths = [one["t1"] for one in events["killed"] if one["node"][0] == "replica"]
+    deaths = [one["t1"] for one in events["killed"] + events["stopped"] if one["node"][0] == "replica"]
     said = [when for when, _, _ in reports(events)]
     for router, marks in itertools.groupby(sorted(events["mark"], key=lambda m: m["router"]), lambda m: m["router"]):
         for share, run in itertools.groupby(marks, lambda mark: totals[mark["prefix"]] / mark["packets"]):

@@ -85,6 +85,7 @@ class Softflowd(Router):
     """It meters real packets, which end in a veth pair with no address."""
 
     keys = 'sends = "flows"\ntimeout_ms = 3000\nborder_ports = "all"\nsampling_overrules = true\n'
+    filler = 50
 
     def __init__(self, hosts: Hosts, id: int, ways: str) -> None:
         super().__init__(hosts, id, ways)
@@ -92,14 +93,32 @@ class Softflowd(Router):
         steps = "link add sink type veth peer name end\nlink set sink addrgenmode none\nlink set end addrgenmode none\n"
         steps += "link set sink up\nlink set end up\nneigh add 10.98.0.1 lladdr 02:00:00:00:00:09 dev sink\n"
         run("ip", "-batch", "-", text=steps + "route add 20.0.0.0/8 via 10.98.0.1 dev sink onlink\n")
+        self.start(hosts)
+
+    def start(self, hosts: Hosts) -> None:
         to = ",".join(f"{hosts.address(node)}:4739" for node in hosts.of("replica"))
         timeouts = [word for one in ("maxlife=1", "udp=1", "expint=1") for word in ("-t", one)]
         hosts.spawn("softflowd", "softflowd", "-d", "-i", "sink", "-v", 9, "-n", to, "-c", "none", *timeouts, "udp")
 
     def export(self, samples: dict[str, int], port: int) -> None:
         # It sees packets only when a block of its buffer is full, so others go to an untracked address.
-        for host in Counter(samples | {"20.200.0.1": 50}).elements():
+        for host in Counter(samples | {"20.200.0.1": self.filler}).elements():
             self.socket.sendto(bytes(72), (host, 9))
+
+
+class Pmacct(Softflowd):
+    """Each replica gets its sFlow from a plugin of its own."""
+
+    keys = 'sends = "sflow"\nborder_ports = "all"\nsampling_overrules = true\n'
+    filler = 0
+
+    def start(self, hosts: Hosts) -> None:
+        text = "pcap_interface: sink\npromisc: false\npcap_filter: udp\nsfprobe_agentip: 192.0.2.9\n"
+        text += "plugins: " + ", ".join(f"sfprobe[to{id}]" for id in range(REPLICAS)) + "\n"
+        for node in hosts.of("replica"):
+            text += f"sfprobe_receiver[to{node[1]}]: {hosts.address(node)}:6343\n"
+        (hosts.root / "pmacct.conf").write_text(text)
+        hosts.spawn("pmacct", "pmacctd", "-f", "pmacct.conf")
 
 
 class RouterFaults(Faults):
@@ -129,7 +148,8 @@ class Network:
 
     def __init__(self, hosts: Hosts, options: argparse.Namespace) -> None:
         self.hosts, self.dice, self.is_busy, self.is_calm = hosts, random.Random(-options.seed), True, False
-        kinds = [(Router, "same"), (Router, "own"), (Router, "turns"), (Flows, "same"), (Softflowd, "same")]
+        meter = Pmacct if options.pmacct else Softflowd
+        kinds = [(Router, "same"), (Router, "own"), (Router, "turns"), (Flows, "same"), (meter, "same")]
         self.routers = [kind(hosts, id, ways) for id, (kind, ways) in enumerate(kinds)]
         self.inner = Router(hosts, len(kinds), "same")
         self.marks, self.victims = itertools.count(FIRST_MARK), itertools.count(FIRST_BRIEF)
@@ -293,6 +313,7 @@ def main() -> int:
     add("--most", type=int, default=3, help="how many faults may overlap")
     add("--shards", type=int, default=1, choices=(1, 2))
     add("--sums", action="store_true", help="three of the four replicas take sums")
+    add("--pmacct", action="store_true", help="the real router is pmacct's sFlow agent, and not softflowd")
     options = parser.parse_args(namespace=argparse.Namespace(leaves=0))
     file = options.dir / "record.jsonl"
     if not file.exists():
