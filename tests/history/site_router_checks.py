@@ -59,8 +59,10 @@ def check_bans(events: Events) -> Iterator[tuple[float, str]]:
             if not has:
                 is_ordered = any(one["t0"] < times[0] < one["t1"] + 20 for one in unbans)
                 is_calm = stalled(events, times[0] - LINGER_S, times[0]) > LINGER_S / 2
+                dead = {tuple(one["node"]) for one in events["killed"] if 0 < times[0] - one["t1"] < 30}
+                has_no_actor = dead >= {("replica", id) for id in range(3)}
                 text = f"The router lacked {prefix} for {times[-1] - times[0]:.1f} s."
-                yield times[0], "- " * (is_ordered or is_calm) + text
+                yield times[0], "- " * (is_ordered or is_calm or has_no_actor) + text
         for unban in (one for one in unbans if one["code"] == 200):
             during = [look for look in looks if unban["t1"] + 3 < look["t0"] and look["t1"] < unban["t0"] + EXEMPT_S]
             if late := [look for look in during if prefix in look["announcers"]]:
