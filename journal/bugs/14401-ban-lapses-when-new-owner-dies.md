@@ -1,6 +1,6 @@
 # 14401. A ban ends during its flood if its router's new owner dies just after a move
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -18,8 +18,11 @@ The gap lasts until the flood's first proof at the new owner. By the code, that 
 
 ## Fix
 
-None yet. An old owner could count as unheard until its heir has been heard for the router's timeout, or a lease could take in the heir of each of its ingresses.
+While a router may be passing from one ingress to another, each actor adds the heir to the carriers of its leases through the giver. That holds from an `apply` that changes the owner, or from an owner's return to its standby, until the heir has been heard for 15 s.
+
+Two other ways were weighed and not built. If the giver called itself blind while its heir is, two replicas that swap routers could keep each other blind. If the actors counted the giver as unheard, an owner that is stopped twice in a row would prolong every ban of its standby.
+An actor that starts during the move does not know of it, and relies on the others' leases.
 
 ## Test
 
-`tests/open/cases/routers/ban_lapses_at_a_move.py` shows it.
+`Leased.ABanWaitsForTheNewOwnerOfItsFloodsRouter` and `ABanWaitsForAnOwnerThatTakesItsRouterBackAndNotForOneThatIsAway`. The finder's script on real processes passed with the fix, and was then deleted.

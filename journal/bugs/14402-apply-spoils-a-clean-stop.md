@@ -1,6 +1,6 @@
 # 14402. An apply during an owner's clean stop loses seven seconds of its routers
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,8 +17,8 @@ A replica takes no revision once it has begun to stop. The standby writes the ta
 
 ## Fix
 
-None yet. The replica could follow revisions until `await_heirs` has returned.
+A replica follows revisions until it has passed its routers on, and waits until the table shows its cut. It logs a line if it must stop without that.
 
 ## Test
 
-`tests/open/cases/routers/apply_during_a_stop.py` shows it, and passes with the argument `alone`.
+`test_an_apply_while_the_owner_is_stopping_loses_nothing` in tests/cluster/test_owners.py failed before.

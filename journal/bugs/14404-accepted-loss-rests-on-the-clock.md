@@ -1,6 +1,6 @@
 # 14404. An accepted loss does not take if the witnesses' clock is not past the founding
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,8 +17,8 @@ An operator meets this only on new hosts whose clocks are behind the founding or
 
 ## Fix
 
-None yet. The cluster file's identity holds the founding's second, so `IdentityCheck::renew` could go past that too. The test would then need no sleep. A clock that is behind a later restore would remain.
+The new generation is also past the founding, which the cluster file gives. A clock that is behind a later restore still needs a second `accept-loss`.
 
 ## Test
 
-That test, without the sleep in `TwoFoldersLost::accept_loss`.
+That test, which has lost its sleep again.

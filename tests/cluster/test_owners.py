@@ -213,6 +213,19 @@ def test_a_standby_counts_while_the_owner_is_restarted(site: Site) -> None:
     assert flagged(site.replicas[0]) == set()
 
 
+def test_an_apply_while_the_owner_is_stopping_loses_nothing(site: Site) -> None:
+    table = exporter_table(1, sampling=SAMPLING, timeout_ms=0, standby=2)
+    site.apply(table)
+    router = Router(1, site.to(1, 2))
+    with router.playing(HOST, 0.7):
+        site.await_owner(1, at=(1, 2))
+        site.replicas[1].send(signal.SIGTERM)
+        site.apply(table + exporter_table(2, source="127.0.0.9"), status=None)
+        eventually(site.replicas[1].gone)
+        eventually(lambda: status(site.cluster, 2)["exporters"][0]["owner"] == 2)
+    site.await_total(router)
+
+
 def test_a_stop_waits_for_the_witnesses_and_then_counts_all_that_was_held(site: Site) -> None:
     site.declare(1)
     router, witnesses = Router(1, site.to(1, 2)), site.cluster.witnesses

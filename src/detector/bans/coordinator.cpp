@@ -24,6 +24,7 @@ void Coordinator::configure(Rules rules, Time now) {
   }
   rules_ = std::move(rules);
   lessor_.configure({rules_.judge, rules_.describe, rules_.config.linger, rules_.config.longer_lingers});
+  lessor_.place_routers(rules_.config.router_places);
   const bool was_actor = crew_.is_actor();
   crew_.configure(rules_.actors, rules_.config.takeover, now, rules_.travel);
   if (crew_.is_actor() && !was_actor) {

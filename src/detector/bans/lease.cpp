@@ -26,6 +26,14 @@ Carriers Carriers::of(std::span<const IngressShare> shares, const std::set<std::
   return sum >= kNearlyAll ? named : all;
 }
 
+void Carriers::add(std::uint16_t ingress) {
+  if (are_all_but) {
+    ingresses.erase(ingress);
+  } else {
+    ingresses.insert(ingress);
+  }
+}
+
 bool Carriers::include_any(const std::set<std::uint16_t>& others) const {
   return std::ranges::any_of(others, [this](std::uint16_t it) { return include(it); });
 }

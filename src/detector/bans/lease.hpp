@@ -37,6 +37,7 @@ struct Carriers {
 
   /// `shares` are those of the flood's largest ingresses. The `unheard` have given nothing to its proof.
   static Carriers of(std::span<const IngressShare> shares, const std::set<std::uint16_t>& unheard);
+  void add(std::uint16_t ingress);
   [[nodiscard]] bool include(std::uint16_t ingress) const { return ingresses.contains(ingress) != are_all_but; }
   [[nodiscard]] bool include_any(const std::set<std::uint16_t>& others) const;
   friend auto operator<=>(const Carriers&, const Carriers&) = default;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "detector/bans/board.hpp"
+#include "detector/bans/successions.hpp"
 #include "detector/bans/plan.hpp"
 #include "detector/proof/ban_rules.hpp"
 
@@ -42,6 +43,7 @@ class Lessor {
       : life_(life), board_(&board), exemptions_(&exemptions), stamp_(std::move(stamp)) {}
 
   void configure(Rules rules);
+  void place_routers(const RouterPlaces& places) { successions_.configure(places); }
   /// No flood is taken to go on until a verdict says so again. One whose limit is gone gets no verdict of its end.
   void doubt_floods(Time now);
   /// True if they call for a remedy that is new here.
@@ -99,6 +101,8 @@ class Lessor {
   /// Drops the drafts that are spent. Returns those that are due, with the largest of the new ones first.
   std::vector<Drafts::iterator> review(const Turn& turn);
   void write(const Remedy& remedy, Draft& draft, Time now);
+  /// Makes the heir a carrier of each flood that came through the giver.
+  void follow(Succession succession, Time now);
   void extend_spell(Time now);
   void write_spell(Time now);
 
@@ -108,6 +112,7 @@ class Lessor {
   std::function<std::uint64_t(Time)> stamp_;
   Rules rules_;
   Drafts drafts_;
+  Successions successions_;
   bool is_behind_ = false;
   std::size_t left_out_ = 0;
   std::string refusal_;

@@ -151,6 +151,7 @@ class RunningNode {
 
   /// Nobody waits for a retired replica, so it outlasts any outage, until a signal or a restore ends it.
   bool stop(const Signals& signals) {
+    node_->hand_over();
     revisions_->follower().stop();
     if (!name_.in(roster_.get()->cluster).retired) {
       return node_->stop(kStopLimit);

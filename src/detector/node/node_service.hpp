@@ -40,6 +40,8 @@ class NodeService {
   [[nodiscard]] virtual const PrefixMap* prefixes() const { return nullptr; }
   /// It is about to be destroyed, which can take seconds. Others may take over its traffic meanwhile.
   virtual void abandon() {}
+  /// Just before stop(), while it still takes revisions. It passes on what other nodes can take over.
+  virtual void hand_over() {}
   /// False if counts may have been lost. It gives up when a wait of `limit` has saved nothing.
   virtual bool stop(Duration /*limit*/) { return true; }
 };

@@ -297,7 +297,6 @@ void TrafficReplica::try_out(const Settings& next) const {
 }
 
 bool TrafficReplica::stop(Duration limit) {
-  owners_.await_heirs();
   std::unique_lock alone(changing_);
   inputs_.stop();
   alone.unlock();

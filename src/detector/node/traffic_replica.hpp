@@ -41,6 +41,7 @@ class TrafficReplica final : public NodeService {
   void reload(const Settings& next, Fit fit) override;
   void try_out(const Settings& next) const override;
   void abandon() override { inputs_.stop(); }
+  void hand_over() override { owners_.await_heirs(); }
   bool stop(Duration limit) override;
 
  private:

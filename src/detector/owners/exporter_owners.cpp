@@ -152,15 +152,19 @@ void ExporterOwners::await_heirs() {
     with_gates([&](ExporterGates& gates, RevisionId, Time) {
       gates.each([&](const Router& router, const ExporterGate& gate) {
         const bool is_to_go = !gate.standing().is_declared || (router.owner == id_ && router.standby);
-        const ExporterGate::State state = gate.state();
-        found = found || (gate.standing().heard &&
-                          (state == ExporterGate::State::kHeir || (state == ExporterGate::State::kHolder && is_to_go)));
+        using State = ExporterGate::State;
+        const State state = gate.state();
+        const bool is_passing = state == State::kHeir || state == State::kLeaving;
+        found = found || (gate.standing().heard && (is_passing || (state == State::kHolder && is_to_go)));
       });
     });
     return found;
   };
   for (const Time deadline = Clock::now() + courtesy(); is_moving() && Clock::now() < deadline;) {
     std::this_thread::sleep_for(kStopPoll);
+  }
+  if (is_moving()) {
+    log({Role::kReplica, id_}, "stopping with routers that it could not pass on, so they may go uncounted");
   }
 }
 

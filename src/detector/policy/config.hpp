@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,11 +40,21 @@ struct ExabgpConfig {
   /// At once, over the whole cluster.
   unsigned max_announcements = 20;
   /// Where nearly all of a victim's traffic is of one kind, drop only that kind. A group may have another response.
+  /// That keeps the victim online. It is off because a router that takes no Flowspec would drop nothing. Turn it on
+  /// once every router accepts such rules from ExaBGP. See journal/true-records.md.
   bool flowspec = false;
 
   /// The blackhole for an empty name. Null if there is none.
   [[nodiscard]] const Response* response(std::string_view name) const;
 };
+
+/// The replicas that may count a router.
+struct RouterPlace {
+  std::uint16_t owner = 0;
+  std::optional<std::uint16_t> standby;
+};
+/// By the router's name.
+using RouterPlaces = std::map<std::string, RouterPlace>;
 
 /// The same on every replica. With no file, script or pipe, the cluster only watches.
 struct ActionConfig {
@@ -66,6 +77,7 @@ struct ActionConfig {
   Duration linger = std::chrono::seconds(60);
   /// By ingress, for the floods of those whose inputs need more.
   std::map<std::uint16_t, Duration> longer_lingers;
+  RouterPlaces router_places;
   /// The paths as the rules file has them, which is the same on hosts that keep it in different folders.
   std::string script_text;
   std::string json_lines_text;

@@ -84,9 +84,7 @@ class TwoFoldersLost : public Folders, public testing::WithParamInterface<Loss> 
     }
     EXPECT_TRUE(eventually([&] { return all_witnesses([](const NodeStatus& one) { return one.problems.empty(); }); }));
   }
-  /// Histories are ordered by the second in which they began, and no operator is as quick as this test.
   void accept_loss() {
-    std::this_thread::sleep_for(std::chrono::seconds(1));
     ASSERT_TRUE(eventually([&] { return witness((GetParam().left + 1) % kWitnesses)->accept_loss(); }));
   }
 

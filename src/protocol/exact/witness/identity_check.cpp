@@ -244,8 +244,9 @@ void IdentityCheck::start_again(const History& history) {
 void IdentityCheck::renew(std::uint64_t unix_s, std::uint64_t highest_generation) {
   own_.renewing = true;
   lost_ = false;
+  const auto latest = std::max({highest_generation, own_.history.generation, founding_of(*context_).generation});
   start_again({.id = id_from(context_->random()),
-               .generation = std::max({unix_s, highest_generation + 1, own_.history.generation + 1}),
+               .generation = std::max(unix_s, latest + 1),
                .began_s = unix_s,
                .origin = History::Origin::kLossAccepted,
                .parent = own_.history.id});

@@ -116,6 +116,45 @@ TEST_F(Leased, OnlyItsOwnIngressesHoldABan) {
   }
 }
 
+TEST_F(Leased, ABanWaitsForTheNewOwnerOfItsFloodsRouter) {
+  const auto give_to = [this](std::uint16_t owner) {
+    Routers declared;
+    declared.add({.name = "edge", .owner = owner});
+    routers = std::make_shared<const Routers>(declared);
+    set_linger(5s);
+  };
+  give_to(1);
+  lasting = {{.victim = victim(7), .ingress = 1}};
+  run(1s);
+  give_to(2);
+  run(2s);
+  lasting.clear();
+  unheard = {2};
+  EXPECT_THAT(announced_after(60s), SizeIs(1));
+  unheard.clear();
+  EXPECT_THAT(announced_after(20s), IsEmpty());
+  // The move is over, so a flood through the old owner is that one's alone.
+  flood({.victim = victim(8), .ingress = 1});
+  unheard = {2};
+  expect_end_after(5s);
+}
+
+TEST_F(Leased, ABanWaitsForAnOwnerThatTakesItsRouterBackAndNotForOneThatIsAway) {
+  Routers declared;
+  declared.add({.name = "edge", .owner = 2, .standby = 1});
+  routers = std::make_shared<const Routers>(declared);
+  set_linger(5s);
+  unheard = {2};
+  flood({.victim = victim(7), .ingress = 1});
+  expect_end_after(5s);
+  // No report of this flood comes between the owner's return and its death.
+  flood({.victim = victim(8), .ingress = 1});
+  unheard.clear();
+  run(2s);
+  unheard = {2};
+  EXPECT_THAT(announced_after(60s), SizeIs(1));
+}
+
 TEST_F(Leased, TheDefaultLingerIsLongerOnlyThroughAnIngressThatNeedsIt) {
   Routers declared;
   declared.add(

@@ -1,0 +1,34 @@
+// Which ingresses may be passing a router on to which others. It has no I/O and no clock.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "detector/alerts/alert.hpp"
+#include "detector/policy/config.hpp"
+
+namespace tallycast::detector {
+
+/// The giver is then heard without the router's floods, so only the heir can show that one has ended.
+struct Succession {
+  std::uint16_t giver = 0;
+  std::uint16_t heir = 0;
+  friend auto operator<=>(const Succession&, const Succession&) = default;
+};
+
+/// A router passes to a new owner once that is heard, and back from its standby once its owner is heard again.
+class Successions {
+ public:
+  void configure(const RouterPlaces& places);
+  /// Those whose heirs are heard, and have not been for so long that the router must have passed.
+  std::vector<Succession> under_way(const Heard& heard);
+
+ private:
+  RouterPlaces places_;
+  /// With the time since which the heir has been heard.
+  std::map<Succession, std::optional<Time>> due_;
+};
+
+}  // namespace tallycast::detector
