@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "detector/bans/board.hpp"
-#include "detector/bans/successions.hpp"
 #include "detector/bans/plan.hpp"
+#include "detector/bans/successions.hpp"
 #include "detector/proof/ban_rules.hpp"
 
 namespace tallycast::detector {

@@ -36,7 +36,8 @@ std::vector<Succession> Successions::under_way(const Heard& heard) {
       found.push_back(succession);
     }
   }
-  std::erase_if(due_, [&heard](const auto& one) { return one.second && heard.until - *one.second > kLongestSuccession; });
+  std::erase_if(due_,
+                [&heard](const auto& one) { return one.second && heard.until - *one.second > kLongestSuccession; });
   return found;
 }
 
