@@ -13,6 +13,8 @@ import tomllib
 import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 from pathlib import Path
 
 from cluster import enter_private_network
@@ -79,13 +81,28 @@ class Site:
                 process.terminate()
                 process.communicate()
 
+    def save(self, replica: str, prefix: str, count: int) -> None:
+        """Only a refusal may be tried again, since it has counted nothing."""
+
+        def send(n: int) -> None:
+            self.call(replica, "/v1/publish", {"counts": [{"prefix": prefix, "bytes": n << 40, "packets": n}]})
+
+        def send_count() -> None:
+            try:
+                send(count)
+            except OSError as error:
+                if isinstance(error, urllib.request.HTTPError) and error.code == 503:
+                    raise
+                raise RuntimeError(f"A publish to {prefix} may or may not be saved.") from error
+
+        eventually(lambda: send(0))
+        eventually(send_count)
+
     def publish(self) -> None:
+        counts = {prefix: 1 + place for place, prefix in enumerate(sorted(self.tracked))}
         for replica in self.nodes("replica"):
-            counts = {prefix: 1 + place for place, prefix in enumerate(sorted(self.tracked))}
-            items = [{"prefix": prefix, "bytes": n << 40, "packets": n} for prefix, n in counts.items()]
-            for item in items:  # They may lie in several shards.
-                eventually(lambda: self.call(replica, "/v1/publish", {"counts": [{**item, "bytes": 0, "packets": 0}]}))
-                self.call(replica, "/v1/publish", {"counts": [item]})
+            with ThreadPoolExecutor(8) as pool:  # One call for each prefix, since they may lie in several shards.
+                list(pool.map(self.save, repeat(replica), counts, counts.values()))
             self.totals.update(counts)
 
     def change(self, verb: str, prefixes: list[str]) -> None:
