@@ -240,10 +240,10 @@ class Clients:
             while "either may restart" not in str((await self.call(witness, "/v1/status"))[1]):
                 await asyncio.sleep(0.1)
 
-    async def wait_until_ready(self, nodes: list[Node]) -> None:
+    async def wait_until_ready(self, nodes: list[Node], probe: str = "/readyz") -> None:
         deadline = time.monotonic() + PATIENCE_S
         for node in nodes:
-            while (await self.call(node, "/readyz"))[0]["status"] != 200:
+            while (await self.call(node, probe))[0]["status"] != 200:
                 self.cluster.note_crashes()
                 await self.cluster.start([node])
                 if time.monotonic() > deadline:

@@ -84,7 +84,8 @@ class DetectionFaults(Faults):
         for nodes in filter(None, (self.cluster.switches, self.cluster.leaves)):
             await self.kill(nodes)
             await self.hold(1)
-            await self.flood_after_outage(nodes)
+            # With no witnesses they take no token, so they are never ready. They must pass signals on all the same.
+            await self.flood_after_outage(nodes, "/healthz")
 
     async def one_of_each_left(self) -> None:
         """One switch, one leaf, one aggregator, and no witness."""

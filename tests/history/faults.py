@@ -100,10 +100,10 @@ class Faults(Strikes):
         await self.probes.expect_no_alerts(f"{self.name}, {how}", others)
         await self.hold(1)
 
-    async def flood_after_outage(self, nodes: list[Node]) -> None:
+    async def flood_after_outage(self, nodes: list[Node], probe: str = "/readyz") -> None:
         await self.cluster.heal()
         await self.cluster.start(nodes)
-        await self.clients.wait_until_ready(nodes)
+        await self.clients.wait_until_ready(nodes, probe)
         await asyncio.sleep(0.2)
         await self.probes.flood(f"{self.name}, 200 ms after {nodes[0].name} is back", self.cluster.replicas)
 
