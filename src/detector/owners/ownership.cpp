@@ -59,6 +59,14 @@ std::uint16_t wanted_for(const Router& router, const OwnerTable& table) {
   return found != table.holdings.end() && found->second.is_lent ? router.standby.value_or(router.owner) : router.owner;
 }
 
+/// A new owner waits for the router to send to it. A standby that has ever heard the router does not, since the owner
+/// may be gone before the next batch.
+Time listening_since(const Router& router, const ExporterGate& gate, std::uint16_t id) {
+  const Time kept = gate.kept().counts_since().value_or(Time::max());
+  const bool is_borrowing = router.standby == id && gate.state() == State::kHeir && gate.standing().heard;
+  return is_borrowing ? std::min(kept, gate.standing().expected) : kept;
+}
+
 }  // namespace
 
 Duration Ownership::holder_answers() const { return kHolderAnswers + shards_.front()->travel(); }
@@ -177,7 +185,7 @@ void Ownership::plan(OwnerTable& table, ExporterGates& gates, Time now) const {
   enter_routers(table, *gates.routers());
   gates.each([&](const Router& router, const ExporterGate& gate) {
     const bool is_ready = gate.state() == State::kHolder || gate.state() == State::kForcing ||
-                          gate.kept().counts_since().value_or(Time::max()) <= now - (is_stopping_ ? 0s : kHeirListens);
+                          listening_since(router, gate, id_) <= now - (is_stopping_ ? 0s : kHeirListens);
     const bool is_lent = is_to_be_lent(router, table.holdings.at(router.senders.front()));
     std::ranges::for_each(router.senders, [&](const Sender& sender) { table.holdings.at(sender).is_lent = is_lent; });
     const std::uint16_t wanted = wanted_for(router, table);

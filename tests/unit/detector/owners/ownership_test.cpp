@@ -362,6 +362,21 @@ TEST_F(Owners, AStandbyCountsWhileTheOwnerIsStoppedAndNothingIsLost) {
   expect_each_once();
 }
 
+TEST_F(Owners, AStandbyTakesARouterThatSendsNoBatchDuringTheStop) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  router().period = 15s / kStep;
+  apply();
+  for (Duration phase = 0s; phase < 15s; phase += 250ms) {
+    run(30s + 250ms);
+    nodes[0].stop(5s);
+    run(30s);
+    EXPECT_EQ(state(1), State::kHolder) << phase / 1ms;
+    nodes[0].start();
+  }
+  expect_each_once();
+}
+
 TEST_F(Owners, AStandbyThatIsDownOrStopsTooDelaysNoReturnOfTheOwner) {
   router().sends_to = {0, 1};
   router().declared.standby = 1;
