@@ -13,7 +13,7 @@ namespace {
 
 using Positions = std::map<std::tuple<std::uint16_t, std::uint8_t, Life>, std::uint64_t>;
 
-Positions furthest_positions(const Evidence& evidence) {
+Positions furthest_positions(const RunEvidence& evidence) {
   Positions furthest;
   for (const LifeEvidence& life : evidence.lives) {
     for (const UpdateId& position : life.positions) {
@@ -70,7 +70,7 @@ std::size_t updates_that_count(const Coverage& coverage, const Positions& furthe
 
 }  // namespace
 
-Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline)
+Coverages::Coverages(const Scenario& scenario, const RunEvidence& evidence, const Timeline& timeline)
     : by_replica_(scenario.cluster.replicas) {
   const Positions furthest = furthest_positions(evidence);
   for (const LifeEvidence& life : evidence.lives) {
@@ -109,7 +109,7 @@ Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const T
 }
 
 // Where nothing is lost or reordered, an update has been stamped once another node has applied it or a later one.
-void Coverages::time_steps(const Evidence& evidence) {
+void Coverages::time_steps(const RunEvidence& evidence) {
   for (const LifeEvidence& life : evidence.lives) {
     for (const auto& [update, applied] :
          std::views::join(std::array{std::span(life.sightings), std::span(life.samples)})) {

@@ -36,7 +36,7 @@ class Coverages {
  public:
   /// A replica that is up at the end answers for all that it was given. Of any other life, the saved updates count,
   /// and the unknown ones as far as any live subscriber says that it got. `evidence` must outlive this.
-  Coverages(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline);
+  Coverages(const Scenario& scenario, const RunEvidence& evidence, const Timeline& timeline);
 
   /// Life after life, and within each in order of shard.
   [[nodiscard]] const std::vector<Coverage>& of(std::uint16_t replica) const { return by_replica_.at(replica); }
@@ -46,7 +46,7 @@ class Coverages {
   [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
 
  private:
-  void time_steps(const Evidence& evidence);
+  void time_steps(const RunEvidence& evidence);
 
   std::vector<std::vector<Coverage>> by_replica_;
   std::vector<std::string> problems_;

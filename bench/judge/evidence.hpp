@@ -182,7 +182,7 @@ struct Spell {
   bool killed = false;
 };
 
-struct Evidence {
+struct RunEvidence {
   /// One node's lives stand in the order that they ran.
   std::vector<LifeEvidence> lives;
   std::vector<Spell> spells;

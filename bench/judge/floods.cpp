@@ -21,7 +21,7 @@ constexpr Duration kLatestAdmission = std::chrono::seconds(2);
 /// For each subscriber, when it first flagged each key.
 using FirstFlags = std::map<std::uint16_t, absl::flat_hash_map<Key, Duration>>;
 
-FirstFlags first_flags(const Scenario& scenario, const Evidence& evidence) {
+FirstFlags first_flags(const Scenario& scenario, const RunEvidence& evidence) {
   FirstFlags first;
   for (const LifeEvidence& life : evidence.lives) {
     if (life.node.role == Role::kReplica && subscription_of(scenario.cluster, life.node.id) != Subscription::kNone) {
@@ -53,7 +53,7 @@ struct Owed {
 /// Judges the floods one by one, and keeps their times.
 class FloodJudge {
  public:
-  FloodJudge(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline)
+  FloodJudge(const Scenario& scenario, const RunEvidence& evidence, const Timeline& timeline)
       : scenario_(&scenario),
         timeline_(&timeline),
         atlas_(scenario),
@@ -221,7 +221,7 @@ class FloodJudge {
 };
 
 /// One line for each cause that nodes showed during the traffic.
-std::vector<std::string> weaknesses(const Scenario& scenario, const Evidence& evidence) {
+std::vector<std::string> weaknesses(const Scenario& scenario, const RunEvidence& evidence) {
   std::map<std::string, std::pair<std::set<NodeId>, std::vector<Duration>>> causes;
   for (const LifeEvidence& life : evidence.lives) {
     for (const auto& [at, cause] : life.admissions) {
@@ -240,8 +240,8 @@ std::vector<std::string> weaknesses(const Scenario& scenario, const Evidence& ev
 }
 
 /// One line for each hot key that some life did not flag in time, though nothing hid the key from it for a while.
-std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline,
-                                         const Truth& truth) {
+std::vector<std::string> missed_hot_keys(const Scenario& scenario, const RunEvidence& evidence,
+                                         const Timeline& timeline, const Truth& truth) {
   std::map<Key, NodeId> missed;
   const Duration glow = afterglow(scenario);
   for (const LifeEvidence& life : evidence.lives) {
@@ -270,7 +270,7 @@ std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidenc
 
 /// One line for each key that was flagged with no cause: never flooded enough, not yet, or no longer. Every flag
 /// is judged, since a right one excuses no other.
-std::vector<std::string> false_flags(const Brief& brief, const Evidence& evidence, const Truth& truth) {
+std::vector<std::string> false_flags(const Brief& brief, const RunEvidence& evidence, const Truth& truth) {
   absl::flat_hash_map<Key, const Attack*> attacks;
   for (const Attack& attack : brief.attacks) {
     attacks[attack.key] = &attack;

@@ -7,7 +7,7 @@
 
 namespace tallycast::bench {
 
-Judge::Judge(const Brief& brief, const Evidence& evidence)
+Judge::Judge(const Brief& brief, const RunEvidence& evidence)
     : brief_(brief),
       evidence_(evidence),
       timeline_(brief, evidence),

@@ -15,7 +15,7 @@ namespace tallycast::bench {
 class Judge {
  public:
   /// Draws all the traffic again, on all cores. Both arguments must outlive it.
-  Judge(const Brief& brief, const Evidence& evidence);
+  Judge(const Brief& brief, const RunEvidence& evidence);
 
   /// What every live subscriber must hold.
   [[nodiscard]] const std::vector<Counts>& totals() const { return truth_.totals; }
@@ -35,7 +35,7 @@ class Judge {
   void add_costs(Report& report) const;
 
   const Brief& brief_;
-  const Evidence& evidence_;
+  const RunEvidence& evidence_;
   Timeline timeline_;
   Coverages coverages_;
   Truth truth_;

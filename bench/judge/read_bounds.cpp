@@ -26,7 +26,7 @@ std::size_t ReadBounds::Column::find(Range range, Duration time) const {
   return range.first + (std::ranges::lower_bound(own, time) - own.begin());
 }
 
-ReadBounds::ReadBounds(const Brief& brief, const Evidence& evidence)
+ReadBounds::ReadBounds(const Brief& brief, const RunEvidence& evidence)
     : brief_(&brief), was_read_(brief.scenario.cluster.prefixes) {
   absl::flat_hash_map<Key, std::vector<const Read*>> by_key;
   for (const LifeEvidence& life : evidence.lives) {

@@ -24,7 +24,7 @@ Duration deadline_of(const Brief& brief, const Read& read, Step step);
 /// Sums the generator's bytes for each read's key, up to the read's deadlines.
 class ReadBounds {
  public:
-  ReadBounds(const Brief& brief, const Evidence& evidence);
+  ReadBounds(const Brief& brief, const RunEvidence& evidence);
 
   [[nodiscard]] bool was_read(Key key) const { return was_read_[raw(key)]; }
   /// The key must have been read. Any number of threads may call this at once.

@@ -93,7 +93,7 @@ struct Absences {
 /// Holds answers to the promise of freshness, and to the order of one replica's answers.
 class Examiner {
  public:
-  Examiner(const Brief& brief, const Evidence& evidence, const Timeline& timeline, const Coverages& coverages,
+  Examiner(const Brief& brief, const RunEvidence& evidence, const Timeline& timeline, const Coverages& coverages,
            const Truth& truth)
       : brief_(brief),
         timeline_(timeline),
@@ -212,7 +212,7 @@ class Examiner {
 };
 
 /// A read that was refused, or proved no age, counts as older than any.
-std::optional<double> own_age_p99_ms(const Evidence& evidence, const Timeline& timeline) {
+std::optional<double> own_age_p99_ms(const RunEvidence& evidence, const Timeline& timeline) {
   std::vector<double> ages;
   for (const LifeEvidence& life : evidence.lives) {
     for (const Read& read : life.local_reads) {
@@ -224,7 +224,7 @@ std::optional<double> own_age_p99_ms(const Evidence& evidence, const Timeline& t
   return percentile(ages, 0.99);
 }
 
-struct Tally {
+struct ReadTally {
   double fresh = 0;
   double all = 0;
 };
@@ -234,7 +234,7 @@ struct Tally {
 void Judge::judge_reads(Report& report) const {
   const Examiner examiner(brief_, evidence_, timeline_, coverages_, truth_);
   std::vector<std::string> false_answers;
-  std::map<NodeId, Tally> tallies;
+  std::map<NodeId, ReadTally> tallies;
   std::vector<double> waits_ms;
   std::map<Answer, std::vector<Duration>> not_fresh;
   for (const LifeEvidence& life : evidence_.lives) {
@@ -261,7 +261,7 @@ void Judge::judge_reads(Report& report) const {
       }
     }
   }
-  Tally total;
+  ReadTally total;
   std::vector<double> shares;
   for (const auto& [node, tally] : tallies) {
     total = {total.fresh + tally.fresh, total.all + tally.all};

@@ -46,7 +46,7 @@ std::vector<Interval> together(std::span<const Interval> intervals, std::size_t 
   return found;
 }
 
-Timeline::Timeline(const Brief& brief, const Evidence& evidence) : blind_(brief.scenario.cluster.shards) {
+Timeline::Timeline(const Brief& brief, const RunEvidence& evidence) : blind_(brief.scenario.cluster.shards) {
   const Atlas atlas(brief.scenario);
   std::ranges::copy_if(nodes_of(brief.scenario.cluster), std::inserter(stranded_, stranded_.end()),
                        [&](NodeId node) { return atlas.is_stranded(node); });
@@ -92,7 +92,7 @@ void Timeline::add_cut(const Fault& cut, Served& served) {
   }
 }
 
-void Timeline::add_spells(const Evidence& evidence, Served& served) {
+void Timeline::add_spells(const RunEvidence& evidence, Served& served) {
   std::vector<Spell> spells = evidence.spells;
   std::ranges::sort(spells, {}, [](const Spell& spell) { return std::pair(spell.node, spell.begin); });
   // A node that is struck again before it has served is still starting when that fault ends.

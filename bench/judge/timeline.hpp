@@ -24,7 +24,7 @@ std::vector<Interval> together(std::span<const Interval> intervals, std::size_t 
 /// A node *works* again as soon as it is resumed or healed. Only after a kill does that wait until it serves.
 class Timeline {
  public:
-  Timeline(const Brief& brief, const Evidence& evidence);
+  Timeline(const Brief& brief, const RunEvidence& evidence);
 
   /// Whether the node was faulted or catching up at any time from `begin` to `end`.
   [[nodiscard]] bool down(NodeId node, Duration begin, Duration end) const;
@@ -53,7 +53,7 @@ class Timeline {
   /// By node, each time that it began to serve.
   using Served = std::map<NodeId, std::set<Duration>>;
 
-  void add_spells(const Evidence& evidence, Served& served);
+  void add_spells(const RunEvidence& evidence, Served& served);
   void add_cut(const Fault& cut, Served& served);
   void add_outages(std::size_t shard, Role role, std::size_t too_many);
 

@@ -28,7 +28,7 @@ double threshold_bytes(const Scenario& scenario) {
 }
 
 /// The keys whose rate matters: victims, flagged keys, and those hot in the first window.
-std::vector<bool> keys_to_follow(const Brief& brief, const Evidence& evidence) {
+std::vector<bool> keys_to_follow(const Brief& brief, const RunEvidence& evidence) {
   const Scenario& scenario = brief.scenario;
   std::vector<bool> follow(scenario.cluster.prefixes);
   Traffic traffic(scenario);
@@ -218,7 +218,7 @@ ProbeKeys choose_probes(const Scenario& scenario, const Traffic& traffic) {
   return probes;
 }
 
-Truth find_truth(const Brief& brief, const Evidence& evidence, const Coverages& coverages) {
+Truth find_truth(const Brief& brief, const RunEvidence& evidence, const Coverages& coverages) {
   const Scenario& scenario = brief.scenario;
   Truth truth{.totals = std::vector<Counts>(scenario.cluster.prefixes), .reads = ReadBounds(brief, evidence)};
   const std::vector<bool> follow = keys_to_follow(brief, evidence);

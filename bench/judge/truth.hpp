@@ -24,6 +24,6 @@ struct Truth {
 /// The two busiest keys of the whole network, and the busiest of six replicas' own, which others seldom touch.
 ProbeKeys choose_probes(const Scenario& scenario, const Traffic& traffic);
 
-Truth find_truth(const Brief& brief, const Evidence& evidence, const Coverages& coverages);
+Truth find_truth(const Brief& brief, const RunEvidence& evidence, const Coverages& coverages);
 
 }  // namespace tallycast::bench

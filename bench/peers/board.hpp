@@ -15,7 +15,7 @@ namespace tallycast::peers {
 enum class Stage : std::uint8_t { kStarting, kReady, kSent, kCompared };
 
 /// Everything starts as zero.
-struct Board {
+struct RunBoard {
   // Written by the run.
   Setup setup;
   bool is_summer;
@@ -61,7 +61,7 @@ struct Board {
     return chosen;
   }
 
-  static Board& in(bench::MemoryFile& file) { return *static_cast<Board*>(file.map(sizeof(Board))); }
+  static RunBoard& in(bench::MemoryFile& file) { return *static_cast<RunBoard*>(file.map(sizeof(RunBoard))); }
 };
 
 }  // namespace tallycast::peers

@@ -38,7 +38,7 @@ void check_setup(const Setup& setup) {
 
 int run_node(const std::string& board_path) {
   bench::MemoryFile file(board_path, bench::MemoryFile::Access::kReadWrite);
-  Board& board = Board::in(file);
+  RunBoard& board = RunBoard::in(file);
   try {
     bench::Scenario scenario = bench::load_scenario(board.scenario_path.str());
     scenario.length = board.length;

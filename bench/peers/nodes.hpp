@@ -8,10 +8,10 @@
 
 namespace tallycast::peers {
 
-/// The run starts its own program with this argument and the path of a Board.
+/// The run starts its own program with this argument and the path of a RunBoard.
 inline constexpr std::string_view kNodeArgument = "--internal-node";
 
-void run_replica(const bench::Scenario& scenario, Board& board);
-void run_summer(const bench::Scenario& scenario, Board& board);
+void run_replica(const bench::Scenario& scenario, RunBoard& board);
+void run_summer(const bench::Scenario& scenario, RunBoard& board);
 
 }  // namespace tallycast::peers

@@ -21,7 +21,7 @@ constexpr Duration kGreetingInterval = 100ms;
 /// Takes flags on a thread of its own, as the brokers' client libraries do, so that none waits for a tick's coding.
 class Listener {
  public:
-  Listener(const bench::Scenario& scenario, Board& board) : board_(board) {
+  Listener(const bench::Scenario& scenario, RunBoard& board) : board_(board) {
     if (bench::subscription_of(scenario.cluster, board.index) == bench::Subscription::kNone) {
       heard_all_ = true;
       return;
@@ -57,7 +57,7 @@ class Listener {
     }
   }
 
-  Board& board_;
+  RunBoard& board_;
   std::deque<Link> links_;
   absl::flat_hash_set<std::uint32_t> heard_;
   absl::flat_hash_set<Key> flagged_;
@@ -68,7 +68,7 @@ class Listener {
 /// Has the servers store a replica's ticks. One is saved once every way has acknowledged it, and is never sent again.
 class Store {
  public:
-  explicit Store(Board& board) : board_(board), setup_(board.setup) {
+  explicit Store(RunBoard& board) : board_(board), setup_(board.setup) {
     if (setup_.clustered()) {
       inbox_ = fmt::format("a.{}", board.index);
       ways_.emplace_back(setup_.broker, board.ports_from(board.leader, true), inbox_);
@@ -152,7 +152,7 @@ class Store {
     }
   }
 
-  Board& board_;
+  RunBoard& board_;
   Setup setup_;
   std::string inbox_;
   std::deque<Way> ways_;
@@ -163,7 +163,7 @@ class Store {
 
 class Publisher {
  public:
-  Publisher(const bench::Scenario& scenario, Board& board)
+  Publisher(const bench::Scenario& scenario, RunBoard& board)
       : scenario_(scenario), board_(board), setup_(board.setup), tape_(board.tape_path.str(), scenario.ticks()) {
     if (setup_.saves()) {
       store_.emplace(board).list_links(all_);
@@ -253,7 +253,7 @@ class Publisher {
   }
 
   const bench::Scenario& scenario_;
-  Board& board_;
+  RunBoard& board_;
   Setup setup_;
   bench::Tape tape_;
   TickCoder coder_;
@@ -267,6 +267,6 @@ class Publisher {
 
 }  // namespace
 
-void run_replica(const bench::Scenario& scenario, Board& board) { Publisher(scenario, board).run(); }
+void run_replica(const bench::Scenario& scenario, RunBoard& board) { Publisher(scenario, board).run(); }
 
 }  // namespace tallycast::peers

@@ -38,7 +38,7 @@ constexpr std::array kJudged{"wrong_totals", "totals_checked", "missed_floods", 
 
 struct Member {
   bench::MemoryFile file;
-  Board& board = Board::in(file);
+  RunBoard& board = RunBoard::in(file);
   bench::MemoryFile tape;
   std::optional<process::Child> process;
 };
@@ -67,7 +67,7 @@ bench::Brief make_brief(const Options& options) {
   return {scenario, bench::plan_attacks(scenario, bench::Traffic(scenario)), bench::plan_faults(scenario)};
 }
 
-std::uint64_t sum(std::deque<Member>& members, std::atomic<std::uint64_t> Board::* field) {
+std::uint64_t sum(std::deque<Member>& members, std::atomic<std::uint64_t> RunBoard::* field) {
   std::uint64_t total = 0;
   std::ranges::for_each(members, [&](Member& member) { total += member.board.*field; });
   return total;
@@ -127,7 +127,7 @@ class Run {
 
  private:
   void start(Member& member, bool is_summer, std::size_t index, std::size_t part) {
-    Board& board = member.board;
+    RunBoard& board = member.board;
     board.setup = setup_;
     board.is_summer = is_summer;
     board.index = static_cast<std::uint16_t>(index);
@@ -209,9 +209,9 @@ class Run {
 
   void drain() {
     const auto lost = [this] {
-      return (sum(replicas_, &Board::messages) * kSummers) - sum(summers_, &Board::messages);
+      return (sum(replicas_, &RunBoard::messages) * kSummers) - sum(summers_, &RunBoard::messages);
     };
-    await(kDrainLimit, [&] { return reached(Stage::kSent) && lost() == 0 && sum(replicas_, &Board::unsaved) == 0; });
+    await(kDrainLimit, [&] { return reached(Stage::kSent) && lost() == 0 && sum(replicas_, &RunBoard::unsaved) == 0; });
     bench::sleep_until(Clock::now() + kAfterglow);
     report_.count("lost_messages", lost());
     std::array<std::uint64_t, kSummers> merged{};
@@ -227,16 +227,16 @@ class Run {
       report_.set("converge_ms", bench::to_ms(last_change - length_));
     }
     if (setup_.saves()) {
-      report_.set("saved_entries_per_s", static_cast<double>(sum(replicas_, &Board::timely_entries)) / seconds);
-      report_.count("unsaved_messages", sum(replicas_, &Board::unsaved));
+      report_.set("saved_entries_per_s", static_cast<double>(sum(replicas_, &RunBoard::timely_entries)) / seconds);
+      report_.count("unsaved_messages", sum(replicas_, &RunBoard::unsaved));
       report_.hold_to({{"unsaved_messages", true, 0}});
       add_times(replicas_, "ack", report_);
     }
   }
 
   /// Every replica answers for all of its traffic, and no fault excuses a flood.
-  bench::Evidence collect() {
-    bench::Evidence evidence{.problems = problems()};
+  bench::RunEvidence collect() {
+    bench::RunEvidence evidence{.problems = problems()};
     for (Member& member : replicas_) {
       bench::LifeEvidence& life = evidence.lives.emplace_back();
       life.node = {Role::kReplica, member.board.index};
@@ -249,7 +249,7 @@ class Run {
   }
 
   void judge() {
-    const bench::Evidence evidence = collect();
+    const bench::RunEvidence evidence = collect();
     const bench::Judge judge(brief_, evidence);
     truth_.write(0, std::span(judge.totals()));
     std::ranges::for_each(members_, [](Member* member) { member->board.compare = true; });

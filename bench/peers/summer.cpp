@@ -26,7 +26,7 @@ constexpr std::uint64_t kSampleGap = 7;
 
 class Summer {
  public:
-  Summer(const bench::Scenario& scenario, Board& board)
+  Summer(const bench::Scenario& scenario, RunBoard& board)
       : board_(board),
         setup_(board.setup),
         keys_{raw(setup_.first_key(board.part, scenario.cluster.prefixes)),
@@ -133,7 +133,7 @@ class Summer {
     board_.comparison.answered = true;
   }
 
-  Board& board_;
+  RunBoard& board_;
   Setup setup_;
   KeyRange keys_;
   std::uint32_t id_;
@@ -152,6 +152,6 @@ class Summer {
 
 }  // namespace
 
-void run_summer(const bench::Scenario& scenario, Board& board) { Summer(scenario, board).run(); }
+void run_summer(const bench::Scenario& scenario, RunBoard& board) { Summer(scenario, board).run(); }
 
 }  // namespace tallycast::peers

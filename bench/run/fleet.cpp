@@ -176,7 +176,7 @@ std::vector<Member*> Fleet::perform(Task task) {
   return asked;
 }
 
-Evidence Fleet::collect() {
+RunEvidence Fleet::collect() {
   for (auto& [node, member] : members_) {
     member.testify();
     if (const std::string output = member.output(); !output.empty()) {

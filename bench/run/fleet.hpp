@@ -38,7 +38,7 @@ class Fleet {
   /// Has the live subscribers record their vectors. No host may call collect() until all have done this.
   void take_positions() { perform(Task::kGivePositions); }
   /// What was recorded. The live subscribers stay up, to be compared.
-  Evidence collect();
+  RunEvidence collect();
   std::vector<Comparison> compare(std::span<const Counts> truth);
 
  private:

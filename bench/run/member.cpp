@@ -255,7 +255,7 @@ void Member::testify() {
     return;
   }
   note_crash();
-  Evidence& evidence = stage_->evidence;
+  RunEvidence& evidence = stage_->evidence;
   LifeEvidence& life = evidence.lives.emplace_back();
   life.node = node_;
   life.born = life_->born;

@@ -26,7 +26,7 @@ struct Stage {
   std::vector<Time> publisher_starts;
   MemoryFile truth;
   /// Of the lives that have ended, and of the faults.
-  Evidence evidence;
+  RunEvidence evidence;
 
   [[nodiscard]] Duration now() const { return Clock::now() - start; }
 };

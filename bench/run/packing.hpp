@@ -64,7 +64,7 @@ class Packing {
         it.local_reads, it.flags, it.admissions, it.served, it.positions, it.timely_positions, it.metrics,
         it.complaints);
   }
-  void operator()(Evidence& it) { all(it.lives, it.spells, it.problems, it.output); }
+  void operator()(RunEvidence& it) { all(it.lives, it.spells, it.problems, it.output); }
   void operator()(Report& it) { all(it.labels, it.figures, it.problems, it.details); }
 
  private:

@@ -103,8 +103,8 @@ void append(std::vector<T>& to, std::vector<T>& from) {
 Report judge(const Brief& brief, Hosts& hosts, Fleet& fleet) {
   fleet.take_positions();
   hosts.wait_for_all();
-  Evidence evidence;
-  for (Evidence& part : hosts.gather(fleet.collect())) {
+  RunEvidence evidence;
+  for (RunEvidence& part : hosts.gather(fleet.collect())) {
     append(evidence.lives, part.lives);
     append(evidence.spells, part.spells);
     append(evidence.problems, part.problems);

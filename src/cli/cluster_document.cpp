@@ -72,9 +72,9 @@ void ClusterDocument::rename_witness_folders(std::string_view suffix) {
   }
 }
 
-std::string ClusterDocument::text() const {
+std::string document_text(const toml::table& root) {
   std::ostringstream out;
-  out << toml::toml_formatter(root_, toml::format_flags::allow_unicode_strings) << '\n';
+  out << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
   return out.str();
 }
 

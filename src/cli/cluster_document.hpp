@@ -15,6 +15,8 @@ namespace tallycast::cli {
 /// variable.
 std::string storable(const std::string& text);
 
+std::string document_text(const toml::table& root);
+
 class ClusterDocument {
  public:
   /// `cluster` is what `file` describes.
@@ -32,7 +34,7 @@ class ClusterDocument {
   /// Gives each witness a folder beside its present one, named like "witness-0-of-3" and then `suffix`.
   void rename_witness_folders(std::string_view suffix);
 
-  [[nodiscard]] std::string text() const;
+  [[nodiscard]] std::string text() const { return document_text(root_); }
 
  private:
   void note_port(const std::string& address);

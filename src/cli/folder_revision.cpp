@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 
+#include "cli/cluster_document.hpp"
 #include "cli/difference.hpp"
 #include "detector/revisions/copies.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -41,19 +41,13 @@ void keep_captures(View own, toml::table& root) {
   }
 }
 
-std::string text_of(const toml::table& root) {
-  std::ostringstream out;
-  out << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
-  return out.str();
-}
-
 /// `own`, with no more of `text` than its tokens.
 std::string with_tokens_of(std::string_view text, std::string_view own) {
   toml::table from = toml::parse(text);
   toml::table root = toml::parse(own);
   copy_key(View(from), View(root), "token");
   copy_key(from["service"], root["service"], "token_file");
-  return text_of(root);
+  return document_text(root);
 }
 
 /// A cluster file or rules file, with the keys, paths and captures of `model`. It has no comments.
@@ -81,7 +75,7 @@ std::string with_host_parts(std::string_view source, std::string_view model) {
     }
   }
   keep_captures(from, root);
-  return text_of(root);
+  return document_text(root);
 }
 
 /// Whether `own` has every change that led from `base` to `theirs`.

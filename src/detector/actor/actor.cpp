@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <random>
 #include <system_error>
 #include <utility>
 
 #include "detector/actor/rules_of.hpp"
 #include "detector/policy/unnamed_path.hpp"
 #include "migrations/bans/old_orders.hpp"
+#include "runtime/os/random_id.hpp"
 
 namespace tallycast::detector {
 namespace {
@@ -18,11 +18,6 @@ namespace {
 constexpr int kStepsInTakeover = 5;
 /// What has not come about in this time is reported.
 constexpr Duration kOverdue = std::chrono::seconds(5);
-
-std::uint64_t new_life() {
-  std::random_device random;
-  return std::uniform_int_distribution<std::uint64_t>(1)(random);
-}
 
 }  // namespace
 
@@ -33,7 +28,7 @@ Actions::Actor::Actor(const Replica& replica, std::uint16_t id, ActionSettings s
       folder_(settings.cluster.replicas.at(id).data_dir),
       settings_(std::make_shared<const ActionSettings>(std::move(settings))),
       travel_(travel_of(*settings_)),
-      coordinator_(id, new_life(), born_, std::chrono::system_clock::now().time_since_epoch()),
+      coordinator_(id, random_id(), born_, std::chrono::system_clock::now().time_since_epoch()),
       announcer_(report_),
       file_(folder_),
       notifier_(id, report_) {

@@ -1,8 +1,9 @@
 #include "detector/attacks/sample_pusher.hpp"
 
-#include <random>
 #include <ranges>
 #include <system_error>
+
+#include "runtime/os/random_id.hpp"
 
 namespace tallycast::detector {
 namespace {
@@ -12,11 +13,6 @@ constexpr std::size_t kCallsAtOnce = 64;
 constexpr Duration kPushTimeout = std::chrono::seconds(3);
 constexpr Duration kAfterFailedPush = std::chrono::milliseconds(100);
 constexpr Duration kPusherSleeps = std::chrono::minutes(1);
-
-std::uint64_t new_run() {
-  std::random_device random;
-  return std::uniform_int_distribution<std::uint64_t>(1)(random);
-}
 
 }  // namespace
 
@@ -51,7 +47,7 @@ SamplePusher::SamplePusher(std::uint16_t id, SampleHost host,
       host_(std::move(host)),
       configuration_(std::move(configuration)),
       sampler_(std::move(sampler)),
-      sender_(id, new_run()),
+      sender_(id, random_id()),
       thread_([this] { run(); }) {}
 
 SamplePusher::~SamplePusher() {

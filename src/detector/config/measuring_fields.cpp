@@ -20,12 +20,7 @@ class Keys {
  public:
   explicit Keys(std::span<Section> tables) : tables_(tables) {}
 
-  /// The table that has the key, or else the router's own.
-  Section& at(std::string_view key) {
-    std::ranges::for_each(tables_, [key](Section& table) { table.pass_over(key); });
-    const auto found = std::ranges::find_if(tables_, [key](const Section& table) { return table.has(key); });
-    return found == tables_.end() ? tables_.front() : *found;
-  }
+  Section& at(std::string_view key) { return table_with(tables_, key); }
   void read(std::string_view key, auto& value) { at(key).read(key, value); }
   void check(bool holds, std::string_view key, std::string_view cause) {
     if (!holds) {
@@ -93,6 +88,12 @@ void read_timeout(Keys& keys, Measuring& measuring) {
 }
 
 }  // namespace
+
+Section& table_with(std::span<Section> tables, std::string_view key) {
+  std::ranges::for_each(tables, [key](Section& table) { table.pass_over(key); });
+  const auto found = std::ranges::find_if(tables, [key](const Section& table) { return table.has(key); });
+  return found == tables.end() ? tables.front() : *found;
+}
 
 Measuring read_measuring(std::span<Section> tables) {
   Keys keys(tables);

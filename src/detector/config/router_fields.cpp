@@ -27,13 +27,6 @@ using Listeners = std::array<std::set<std::uint16_t>, 2>;
 constexpr Duration kSilenceSlack = 500ms;
 constexpr std::size_t kLongestName = 64;
 
-/// The table that has the key, or else the router's own.
-Section& table_with(std::span<Section> tables, std::string_view key) {
-  std::ranges::for_each(tables, [key](Section& table) { table.pass_over(key); });
-  const auto found = std::ranges::find_if(tables, [key](const Section& table) { return table.has(key); });
-  return found == tables.end() ? tables.front() : *found;
-}
-
 /// One address, or a list of them.
 std::vector<Address> read_addresses(Section& section, const std::string& key) {
   std::vector<std::string> texts;

@@ -4,9 +4,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 #include <unordered_map>
+
+#include "runtime/os/process_limits.hpp"
 
 namespace tallycast::detector {
 namespace {
@@ -35,20 +35,7 @@ std::uint64_t raise_file_limit() {
 std::uint64_t thread_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NPROC, &limit);
-  std::uint64_t lowest = limit.rlim_cur;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (line.starts_with("0::")) {
-      std::filesystem::path folder = "/sys/fs/cgroup";
-      for (const std::filesystem::path& part : std::filesystem::path(line.substr(3))) {
-        folder /= part.relative_path();
-        if (std::uint64_t most = 0; std::ifstream(folder / "pids.max") >> most) {
-          lowest = std::min(lowest, most);
-        }
-      }
-    }
-  }
-  return lowest;
+  return std::min<std::uint64_t>(limit.rlim_cur, group_limit("pids.max"));
 }
 
 }  // namespace

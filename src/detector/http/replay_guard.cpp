@@ -1,19 +1,11 @@
 #include "detector/http/replay_guard.hpp"
 
-#include <random>
+#include "runtime/os/random_id.hpp"
 
 namespace tallycast::detector {
-namespace {
 
-/// Never zero, which a caller sends until it knows the receiver's.
-std::uint64_t new_run() {
-  std::random_device random;
-  return std::uniform_int_distribution<std::uint64_t>(1)(random);
-}
-
-}  // namespace
-
-ReplayGuard::ReplayGuard() : run_(new_run()) {}
+// No run is zero, which a caller sends until it knows the receiver's.
+ReplayGuard::ReplayGuard() : run_(random_id()) {}
 
 bool ReplayGuard::admit(const CallNonce& nonce) {
   const std::scoped_lock lock(mutex_);
@@ -22,7 +14,7 @@ bool ReplayGuard::admit(const CallNonce& nonce) {
   }
   if (callers_.size() == kMostCallers && !callers_.contains(nonce.caller_run)) {
     callers_.clear();
-    run_ = new_run();
+    run_ = random_id();
     return false;
   }
   Caller& caller = callers_[nonce.caller_run];
@@ -43,7 +35,7 @@ std::uint64_t ReplayGuard::run() const {
   return run_;
 }
 
-CallCounter::CallCounter() : run_(new_run()) {}
+CallCounter::CallCounter() : run_(random_id()) {}
 
 CallNonce CallCounter::next(const std::string& address) {
   const std::scoped_lock lock(mutex_);

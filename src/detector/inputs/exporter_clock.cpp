@@ -122,9 +122,4 @@ Duration ExporterClock::shortest_interval() const {
   return hold() + (3 * shown);
 }
 
-std::optional<Time> ExporterClock::settled_boot() const {
-  const bool is_settled = uptime_ == Uptime::kUsable && !is_late_ && arrived_ - spell_began_ >= kLongSpell;
-  return is_settled && dated_until_ >= arrived_ ? std::optional(boot_) : std::nullopt;
-}
-
 }  // namespace tallycast::detector

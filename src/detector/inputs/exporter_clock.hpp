@@ -56,8 +56,6 @@ class ExporterClock {
   [[nodiscard]] Duration shortest_interval() const;
   /// Of the latest datagram, beyond that of the quickest.
   [[nodiscard]] Duration delay() const { return delay_; }
-  /// When the uptime was zero. Empty until it has kept time for a while.
-  [[nodiscard]] std::optional<Time> settled_boot() const;
 
  private:
   /// How far an uptime may be behind the moment at which its datagram left.

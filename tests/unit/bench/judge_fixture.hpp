@@ -131,7 +131,7 @@ class JudgeTest : public testing::Test {
   }
 
   Brief brief;
-  Evidence evidence;
+  RunEvidence evidence;
   /// What the subscribers merged, by publisher.
   std::vector<std::vector<std::map<Key, Counts>>> bodies;
 };

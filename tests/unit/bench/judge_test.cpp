@@ -576,9 +576,9 @@ TEST_F(JudgeTest, EvidenceIsTheSameAfterTravellingBetweenHosts) {
   evidence.lives[0].metrics = {{"evictions", 5}};
   const Report before = verdict();
   const std::string message = pack(evidence);
-  evidence = unpack<Evidence>(message);
+  evidence = unpack<RunEvidence>(message);
   EXPECT_EQ(unpack<Report>(pack(verdict())).figures, before.figures);
-  EXPECT_THROW(unpack<Evidence>(message.substr(0, message.size() - 1)), Error);
+  EXPECT_THROW(unpack<RunEvidence>(message.substr(0, message.size() - 1)), Error);
 }
 
 }  // namespace

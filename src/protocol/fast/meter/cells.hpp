@@ -15,7 +15,7 @@
 namespace tallycast::rates {
 
 /// Which of a cell's records the meter wants to hear of.
-enum class Bar : std::uint8_t {
+enum class CellBar : std::uint8_t {
   /// Those that leave a window warm. A new cell has this bar.
   kWarm,
   kLimit,
@@ -36,8 +36,8 @@ struct alignas(64) Cell {
   static constexpr std::uint32_t kSampled = 4;
   static constexpr unsigned kBackAt = 3;
 
-  [[nodiscard]] Bar bar() const { return static_cast<Bar>(word % kSampled); }
-  void set_bar(Bar bar) { word += raw(bar) - (word % kSampled); }
+  [[nodiscard]] CellBar bar() const { return static_cast<CellBar>(word % kSampled); }
+  void set_bar(CellBar bar) { word += raw(bar) - (word % kSampled); }
   /// Whether some of the sums are estimates from samples.
   [[nodiscard]] bool is_sampled() const { return (word & kSampled) != 0; }
 };

@@ -154,8 +154,8 @@ Rate LargestSample::proven(Amount amount, Duration window) const {
   return rate_of({least(&Amount::bytes), least(&Amount::packets)}, in_whole_bins(window));
 }
 
-void Proof::add(DatedCounts record, const Slice& slice, std::uint32_t sampling, std::uint32_t largest_sample,
-                std::uint16_t ingress, bool is_far) {
+void InexactProof::add(DatedCounts record, const Slice& slice, std::uint32_t sampling, std::uint32_t largest_sample,
+                       std::uint16_t ingress, bool is_far) {
   const Amount amount = Amount::of(record);
   Amount variance;
   if (sampling > 1) {
@@ -194,7 +194,7 @@ void Proof::add(DatedCounts record, const Slice& slice, std::uint32_t sampling, 
   }
 }
 
-void Proof::weigh(RatePeak& peak, float unseen, Time now, const Rate& by_window) {
+void InexactProof::weigh(RatePeak& peak, float unseen, Time now, const Rate& by_window) {
   if (now > flood_ends_) {
     all_ = fresh_;
     flood_ends_ = kNever;

@@ -103,9 +103,9 @@ class LargestSample {
 };
 
 /// Judges a subject some of whose counts are estimates from samples, or have intervals that lie across bins.
-class Proof {
+class InexactProof {
  public:
-  explicit Proof(Duration window) : all_(window), fresh_(window) {}
+  explicit InexactProof(Duration window) : all_(window), fresh_(window) {}
 
   /// For one of the slice's records. The next two are as in TickLabel. A far ingress is of another region.
   void add(DatedCounts record, const Slice& slice, std::uint32_t sampling, std::uint32_t largest_sample,

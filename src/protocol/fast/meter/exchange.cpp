@@ -173,7 +173,7 @@ std::optional<Exchange::Turn> Exchange::turn(Time now) const {
   return Turn{static_cast<std::size_t>(turns * kSumsInTurn), now >= next_sweep()};
 }
 
-void Exchange::send(const Turn& turn, std::span<const Tally::Outgoing> sums, Time now) {
+void Exchange::send(const Turn& turn, std::span<const RegionTally::Outgoing> sums, Time now) {
   swept_ = turn.sweeps ? now : swept_;
   sent_ = sums.empty() ? sent_ : now;
   pause_ = std::clamp<Duration>(kPauseOfSum * std::ssize(sums), kTurn, kTurn * std::int64_t{kMostTurnsAtOnce});
@@ -210,8 +210,8 @@ void Exchange::send(const Turn& turn, std::span<const Tally::Outgoing> sums, Tim
   }
 }
 
-void Exchange::send(std::span<const Reception::Review> own, Tally::Strain strain, Time now) {
-  strain_ = now > strain_until_ ? Tally::Strain{} : strain_;
+void Exchange::send(std::span<const Reception::Review> own, RegionTally::Strain strain, Time now) {
+  strain_ = now > strain_until_ ? RegionTally::Strain{} : strain_;
   if (strain.cut > strain_.cut || strain.is_full) {
     strain_.include(strain);
     strain_until_ = now + kStrainStated;

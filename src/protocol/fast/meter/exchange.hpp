@@ -61,13 +61,13 @@ class Exchange {
 
   [[nodiscard]] std::optional<Turn> turn(Time now) const;
   /// What the tallies have picked for that turn.
-  void send(const Turn& turn, std::span<const Tally::Outgoing> sums, Time now);
+  void send(const Turn& turn, std::span<const RegionTally::Outgoing> sums, Time now);
   /// When sums that are due may leave, and when the others may.
   [[nodiscard]] Time next_turn() const;
-  [[nodiscard]] Time next_sweep() const { return std::max(swept_ + Tally::kSweep, next_turn()); }
+  [[nodiscard]] Time next_sweep() const { return std::max(swept_ + RegionTally::kSweep, next_turn()); }
 
   /// In each round. `own` is by region.
-  void send(std::span<const Reception::Review> own, Tally::Strain strain, Time now);
+  void send(std::span<const Reception::Review> own, RegionTally::Strain strain, Time now);
   void send(RegionId region, RateSurvey survey, Time now);
 
  private:
@@ -87,7 +87,7 @@ class Exchange {
   Duration pause_{};
   Time swept_ = kLongAgo;
   /// The worst of late, and until when it is stated.
-  Tally::Strain strain_;
+  RegionTally::Strain strain_;
   Time strain_until_ = kLongAgo;
   /// These are kept for the sake of their memory, and `out_` for its numbers too.
   SumsFrame in_;

@@ -82,7 +82,7 @@ Inexact& Judge::expect_evidence(Subject subject, const Profile& profile) {
   Inexact& inexact = inexact_[subject];
   if (!inexact.proof) {
     inexact.level = kWarm;
-    inexact.proof = std::make_unique<Proof>(profile.limit.window);
+    inexact.proof = std::make_unique<InexactProof>(profile.limit.window);
   }
   return inexact;
 }
@@ -146,7 +146,7 @@ bool Judge::watch(Subject subject, bool was_over, const Suspect::Record& record)
   return true;
 }
 
-Bar Judge::look(const Sight& sight, const Suspect::Record& record, Time now) {
+CellBar Judge::look(const Sight& sight, const Suspect::Record& record, Time now) {
   const bool was_over = is_over(sight.subject);
   const bool is_watched = watch(sight.subject, was_over, record);
   if (!was_over && sight.fullest.share > limit() && weigh(sight, false, now)) {
@@ -154,10 +154,10 @@ Bar Judge::look(const Sight& sight, const Suspect::Record& record, Time now) {
     if (!is_watched && watches_all()) {
       watch(sight.subject, true, record);
     }
-    return watches_all() ? Bar::kAll : Bar::kNone;
+    return watches_all() ? CellBar::kAll : CellBar::kNone;
   }
-  const Bar unwatched = was_over ? Bar::kNone : Bar::kLimit;
-  return is_watched ? Bar::kAll : unwatched;
+  const CellBar unwatched = was_over ? CellBar::kNone : CellBar::kLimit;
+  return is_watched ? CellBar::kAll : unwatched;
 }
 
 float Judge::doubtful_share(const Sight& sight) const {
@@ -243,7 +243,7 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
     const auto found = inexact_.find(sight.subject);
     const Rate by_window = sight.largest_sample->proven(sight.fullest.amount, limit.window);
     found != inexact_.end() ? found->second.proof->weigh(peak, 0, now, by_window)
-                            : Proof(limit.window).weigh(peak, 0, now);
+                            : InexactProof(limit.window).weigh(peak, 0, now);
     // Far under its limit it has no evidence. Its fullest window overstates it, which is safe for choosing a limit.
     peak.rate = found != inexact_.end() ? peak.rate : rate;
     if (!is_busiest && !peak.last_over && !exceeds(peak.proven, limit.rate * kRateFloor)) {

@@ -51,7 +51,7 @@ class Judge {
   bool add_evidence(Subject subject, const Profile& profile, DatedCounts record, const Piece& piece, bool in_cells,
                     const SignalArrival& arrival);
   /// For a record that has passed its cell's bar. Returns the cell's next bar.
-  Bar look(const Sight& sight, const Suspect::Record& record, Time now);
+  CellBar look(const Sight& sight, const Suspect::Record& record, Time now);
 
   /// A subject may be over its limit if it is within `unseen` of it, or within what the `lossy` carry of it.
   /// Unless signals are `prompt`, one round may not fill a window.

@@ -99,7 +99,7 @@ class RateMeter::State final : public SignalSink {
     }
     reporter_.set_tuning(cluster.tuning);
     gauge_lag_ = cluster.tuning.tick + kWayOfSignal;
-    gauge_turn_.far_bins = map.size() > 1 ? in_whole_bins(map.reach() + Tally::kSweep) / kBin : 0;
+    gauge_turn_.far_bins = map.size() > 1 ? in_whole_bins(map.reach() + RegionTally::kSweep) / kBin : 0;
     take_table(kLongAgo);
   }
 
@@ -368,7 +368,7 @@ class RateMeter::State final : public SignalSink {
     in_round_ = true;
     next_round_ = now + timers::kRound;
     std::vector<Reception::Review> own = reception_->review(now, standings_->clock_errors());
-    Tally::Strain strain;
+    RegionTally::Strain strain;
     if (exchange_) {
       std::ranges::for_each(sectors_, [&](const auto& sector) { strain.include(sector->tally().take_strain()); });
       for (RegionId region = 0; Reception::Review & review : own) {
@@ -453,7 +453,7 @@ class RateMeter::State final : public SignalSink {
   Buffer agreed_;
   Buffer summed_;
   std::vector<RatePeak> risen_;
-  std::vector<Tally::Outgoing> outgoing_;
+  std::vector<RegionTally::Outgoing> outgoing_;
   Intake intake_;
   std::uint64_t entries_ = 0;
   bool in_round_ = false;

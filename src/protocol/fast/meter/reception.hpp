@@ -32,8 +32,8 @@ struct Piece {
   bool is_general = false;
   /// Each record may be of many ingresses, so none is over the limit by itself.
   bool is_sum = false;
-  /// These three are for a Tally: the slice's dates as its signal has them, the error of its clock, and its region's
-  /// part of all replicas.
+  /// These three are for a RegionTally: the slice's dates as its signal has them, the error of its clock, and its
+  /// region's part of all replicas.
   Heading heading;
   std::uint32_t error_us = 0;
   float region_share = 0;
@@ -164,7 +164,7 @@ class Reception {
   void note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
   /// Gives the piece its Piece::misdated, or widens its interval by it. Returns that, if it is not harmless.
   Duration allow_for_clock(Piece& piece, Duration error);
-  /// Gives the pieces what a Tally needs.
+  /// Gives the pieces what a RegionTally needs.
   void note_region(const Signal& signal, const SignalArrival& arrival);
   /// The first `repeated` pieces are heads of earlier ticks.
   void note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival, std::size_t repeated) const;

@@ -67,7 +67,7 @@ class Resting {
   static constexpr std::size_t kKeys = std::size_t{1} << 27U;
 
   static constexpr std::uint32_t kTurns = kCycle / kBin / kBinsInSlice;
-  /// Slices that begin in so many bins in a row hold all of a window of 25 ms, and lie in three pages of a Tally.
+  /// Slices that begin in so many bins in a row hold all of a window of 25 ms, and lie in three pages of a RegionTally.
   static constexpr std::uint64_t kBinsOfTurn = 7;
 
   static std::uint32_t turn_of(Key key) { return (raw(key) * 0x85EB'CA6BU) / ((UINT32_MAX / kTurns) + 1); }

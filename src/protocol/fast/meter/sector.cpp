@@ -282,10 +282,10 @@ void Sector::look(const Cells& cells, const Slice& slice, std::span<const Cells:
     const DatedCounts record = slice[index];
     const auto [subject, profile] = identify(record.key());
     if (profile == nullptr) {
-      cell->set_bar(Bar::kNone);
+      cell->set_bar(CellBar::kNone);
       continue;
     }
-    if (cell->bar() == Bar::kWarm) {
+    if (cell->bar() == CellBar::kWarm) {
       warm_.push_back({record.key(), false, page});
     }
     const float share = seen[index] ? 0 : profile->scale.share(Amount::of(record));
@@ -349,7 +349,7 @@ void Sector::review(std::size_t most, Time now) {
     if (page == Warm::kEvidence) {
       judge_.review_evidence(subject, *profile, now);
     } else if (Cell* const cell = lane.cells.find(key, page)) {
-      cell->set_bar(Bar::kWarm);
+      cell->set_bar(CellBar::kWarm);
       const std::int64_t first = lane.cells.first_window(std::min(lane.bins.first, lane.bins_before.first));
       judge_.review(sight_of(subject, *profile, *cell, page, first), is_busiest, now);
       judge_.count(subject, lane.cells, *cell, page, now);

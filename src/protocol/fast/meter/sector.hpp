@@ -35,8 +35,8 @@ class alignas(64) Sector {
   Sector(Division division, std::uint32_t nth, std::uint32_t keys, const RateMeterOptions& options, Cells::Room room);
 
   /// For a meter that shares sums with others. Call it before the rest.
-  void keep_tally() { tally_ = std::make_unique<Tally>(division_.bits); }
-  [[nodiscard]] Tally& tally() { return *tally_; }
+  void keep_tally() { tally_ = std::make_unique<RegionTally>(division_.bits); }
+  [[nodiscard]] RegionTally& tally() { return *tally_; }
 
   /// Call review_all() before. A key keeps its sums for as long as its window stays. The table and the keys
   /// must outlive their use.
@@ -53,7 +53,7 @@ class alignas(64) Sector {
   void review_all(Time now);
   [[nodiscard]] std::size_t unreviewed() const { return unreviewed_.size(); }
 
-  /// As Tally::pick.
+  /// As RegionTally::pick.
   void pick_sums(std::size_t most, bool sweeps, Time now);
 
   [[nodiscard]] bool has_gauges() const { return gauges_ && !gauges_->is_idle(); }
@@ -117,7 +117,7 @@ class alignas(64) Sector {
   /// Records that are dated alike and have yet to be added, and the ingress of each.
   Buffer batch_;
   std::vector<std::uint16_t> ingresses_;
-  std::unique_ptr<Tally> tally_;
+  std::unique_ptr<RegionTally> tally_;
   /// Its records of the run in hand and its sums of the import in hand, before the tally has seen them.
   Buffer untallied_;
   std::vector<RegionalSum> sums_;

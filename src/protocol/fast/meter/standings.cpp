@@ -71,7 +71,7 @@ bool Standings::admit(const SumsFrame& frame, Duration age, const SignalArrival&
   source.expected += lost + 1;
   source.lost += lost;
   // One frame is no gap, since a sum that matters goes in several.
-  if (skipped > 1 && away > Tally::kSweep && away <= timers::kLatenessShown) {
+  if (skipped > 1 && away > RegionTally::kSweep && away <= timers::kLatenessShown) {
     source.gap.note(away, arrival.now);
   }
   if (const Duration delay = age - (*map_)[arrival.region].path; delay > timers::kLateSignal) {
@@ -110,7 +110,7 @@ Reception::Review Standings::as_received(const Source& source, RegionId region, 
   }
   health.differing = word.heard - word.agreed > kPatienceWithLimits ? std::uint64_t{1} << region : 0;
   // The last sums of that time had yet to leave.
-  review.current_to = std::max(review.current_to.value_or(kLongAgo) - Tally::kSweep, now - timers::kTooOld);
+  review.current_to = std::max(review.current_to.value_or(kLongAgo) - RegionTally::kSweep, now - timers::kTooOld);
   return review;
 }
 

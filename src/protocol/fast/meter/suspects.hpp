@@ -87,7 +87,7 @@ inline Time coarse_until(const Slice& slice, Time now) { return now + (2 * slice
 struct Inexact {
   /// A bucket of shares of the limit that leaks a third of it. It keeps the proof between rare records.
   float level = 0;
-  std::unique_ptr<Proof> proof;
+  std::unique_ptr<InexactProof> proof;
   /// Until then its cells may lack some of its counts, so it is judged by its proof too.
   Time coarse_until = kLongAgo;
   /// The highest share of the limit that the proof can now show.

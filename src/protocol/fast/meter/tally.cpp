@@ -46,7 +46,7 @@ DatedCounts in_one_bin(Key key, Amount amount, std::size_t bin) {
 
 }  // namespace
 
-void Tally::Page::reset(std::uint64_t next) {
+void RegionTally::Page::reset(std::uint64_t next) {
   if (rows.capacity() > kSpareRows * (rows.size() + 128)) {
     *this = {};
   }
@@ -57,7 +57,7 @@ void Tally::Page::reset(std::uint64_t next) {
   std::ranges::fill(slots, 0);
 }
 
-std::uint64_t& Tally::Page::slot_of(std::uint64_t name) {
+std::uint64_t& RegionTally::Page::slot_of(std::uint64_t name) {
   std::size_t at = first_slot(name);
   while (slots[at] != 0 && slots[at] >> kPositionBits != name) {
     at = (at + 1) & (slots.size() - 1);
@@ -65,7 +65,7 @@ std::uint64_t& Tally::Page::slot_of(std::uint64_t name) {
   return slots[at];
 }
 
-void Tally::Page::grow() {
+void RegionTally::Page::grow() {
   rows.reserve(slots.size());
   for (const std::uint64_t slot : std::exchange(slots, std::vector<std::uint64_t>(2 * slots.size()))) {
     if (slot != 0) {
@@ -74,32 +74,32 @@ void Tally::Page::grow() {
   }
 }
 
-void Tally::Place::anticipate(Key key) const {
+void RegionTally::Place::anticipate(Key key) const {
   if (page != nullptr) {
     __builtin_prefetch(&page->slots[page->first_slot(name_of(sheet, key))]);
   }
 }
 
-void Tally::set_table(const Table& table, const SumKeys& sum_keys) {
+void RegionTally::set_table(const Table& table, const SumKeys& sum_keys) {
   table_ = &table;
   sum_keys_ = &sum_keys;
   std::ranges::transform(table.windows(), seconds_.begin(),
                          [](Duration window) { return std::chrono::duration<float>(window).count(); });
 }
 
-void Tally::show(std::span<const Key> keys) {
+void RegionTally::show(std::span<const Key> keys) {
   shown_.erase(shown_.begin(), shown_.end());
   shown_.insert(keys.begin(), keys.end());
 }
 
-void Tally::forget() {
+void RegionTally::forget() {
   std::ranges::for_each(pages_, [](Page& page) { page.reset(0); });
   due_.clear();
   unswept_.clear();
   replay_end_ = 0;
 }
 
-Scale Tally::weight_of(Key key) const {
+Scale RegionTally::weight_of(Key key) const {
   const Profile* const profile = raw(key) < kMaxKeys ? &table_->profile(key) : sum_keys_->find(key);
   if (profile == nullptr) {
     return {};
@@ -108,7 +108,7 @@ Scale Tally::weight_of(Key key) const {
   return {profile->scale.per_byte * seconds, profile->scale.per_packet * seconds};
 }
 
-Tally::Place Tally::open(const Heading& heading) {
+RegionTally::Place RegionTally::open(const Heading& heading) {
   const std::uint64_t number = heading.first_bin / kBinsInSlice;
   Page& page = pages_.at(number % kPagesKept);
   if (page.number < number) {
@@ -125,7 +125,7 @@ Tally::Place Tally::open(const Heading& heading) {
   return {&page, found->second};
 }
 
-Tally::Place Tally::open_for(const Piece& piece, std::uint64_t first_bin) {
+RegionTally::Place RegionTally::open_for(const Piece& piece, std::uint64_t first_bin) {
   Heading heading = piece.heading;
   heading.first_bin = first_bin;
   const Place place = open(heading);
@@ -137,7 +137,7 @@ Tally::Place Tally::open_for(const Piece& piece, std::uint64_t first_bin) {
   return place;
 }
 
-std::uint32_t Tally::row_of(Place place, Key key, std::size_t most_rows) {
+std::uint32_t RegionTally::row_of(Place place, Key key, std::size_t most_rows) {
   if (place.page == nullptr) [[unlikely]] {
     return kNoRow;
   }
@@ -163,13 +163,13 @@ std::uint32_t Tally::row_of(Place place, Key key, std::size_t most_rows) {
   return position;
 }
 
-Tally::Row* Tally::find(const Waiting& waiting) {
+RegionTally::Row* RegionTally::find(const Waiting& waiting) {
   Page& page = pages_.at(waiting.page % kPagesKept);
   return page.number == waiting.page ? &page.rows[waiting.row] : nullptr;
 }
 
-bool Tally::add(Place place, std::uint32_t position, BinSums& bins, Scale weight, bool is_whole,
-                std::uint16_t ingress) {
+bool RegionTally::add(Place place, std::uint32_t position, BinSums& bins, Scale weight, bool is_whole,
+                      std::uint16_t ingress) {
   const Amount all = sum_of(bins);
   if (is_empty(all)) {
     return true;
@@ -215,7 +215,7 @@ bool Tally::add(Place place, std::uint32_t position, BinSums& bins, Scale weight
   return is_news;
 }
 
-std::size_t Tally::hear(const Piece& piece, std::uint16_t ingress, std::uint8_t* out) {
+std::size_t RegionTally::hear(const Piece& piece, std::uint16_t ingress, std::uint8_t* out) {
   const Slice& slice = piece.slice;
   if (slice.size() == 0) {
     return 0;
@@ -266,8 +266,8 @@ std::size_t Tally::hear(const Piece& piece, std::uint16_t ingress, std::uint8_t*
   return count;
 }
 
-void Tally::learn(const Heading& heading, std::span<const RegionalSum> sums, Buffer& out,
-                  std::vector<std::uint16_t>& ingresses) {
+void RegionTally::learn(const Heading& heading, std::span<const RegionalSum> sums, Buffer& out,
+                        std::vector<std::uint16_t>& ingresses) {
   const Place place = sums.empty() ? Place{} : open(heading);
   std::ranges::for_each(sums, [place](const RegionalSum& sum) { place.anticipate(sum.key); });
   positions_.resize(sums.size());
@@ -281,7 +281,7 @@ void Tally::learn(const Heading& heading, std::span<const RegionalSum> sums, Buf
   }
 }
 
-void Tally::learn(Row& row, const RegionalSum& sum, std::size_t bins, Buffer& out) const {
+void RegionTally::learn(Row& row, const RegionalSum& sum, std::size_t bins, Buffer& out) const {
   const Scale weight = weight_of(sum.key);
   for (std::size_t bin = 0; bin < bins; ++bin) {
     const Amount whole = sum.bins[bin];
@@ -302,7 +302,7 @@ void Tally::learn(Row& row, const RegionalSum& sum, std::size_t bins, Buffer& ou
   }
 }
 
-void Tally::sweep() {
+void RegionTally::sweep() {
   std::erase_if(unswept_, [this](const Waiting& waiting) {
     Row* const row = find(waiting);
     if (row != nullptr && row->is_due == 0) {
@@ -314,7 +314,7 @@ void Tally::sweep() {
 }
 
 /// A sum's rank rises as it waits. Its growth then goes in fewer steps, so far more sums fit before any is given up.
-void Tally::rank(std::size_t most, absl::FunctionRef<bool(Key)> is_known, Time now) {
+void RegionTally::rank(std::size_t most, absl::FunctionRef<bool(Key)> is_known, Time now) {
   for (Waiting& waiting : due_) {
     const Row& row = *find(waiting);
     if (waiting.favour == 0) {
@@ -326,7 +326,7 @@ void Tally::rank(std::size_t most, absl::FunctionRef<bool(Key)> is_known, Time n
   std::ranges::nth_element(due_, due_.end() - static_cast<std::ptrdiff_t>(most), {}, &Waiting::rank);
 }
 
-void Tally::pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_known, Time now) {
+void RegionTally::pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_known, Time now) {
   // Only what has just become urgent is new here. A known flood needs neither haste nor repeats.
   std::erase_if(due_, [&](const Waiting& waiting) {
     Row* const row = waiting.since == kNever ? find(waiting) : nullptr;
@@ -365,18 +365,18 @@ void Tally::pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_
   replay_up_to(most);
 }
 
-void Tally::put_out(const Page& page, const Row& row) {
+void RegionTally::put_out(const Page& page, const Row& row) {
   const Sheet& sheet = page.sheets[row.sheet];
   outgoing_.push_back({{sheet.heading, sheet.error_us, row.wholeness > 0}, {Key{row.key}, row.ingress, row.heard}});
 }
 
-void Tally::replay(std::uint64_t first_bin, std::uint64_t last_bin) {
+void RegionTally::replay(std::uint64_t first_bin, std::uint64_t last_bin) {
   replayed_ = {first_bin / kBinsInSlice};
   replay_end_ = (last_bin / kBinsInSlice) + 1;
 }
 
 /// The oldest go first, since they are the first to be of no use.
-void Tally::replay_up_to(std::size_t most) {
+void RegionTally::replay_up_to(std::size_t most) {
   for (std::size_t left = kRowsSearchedForSum * most;
        replayed_.page < replay_end_ && outgoing_.size() < most && left > 0; --left) {
     const Page& page = pages_.at(replayed_.page % kPagesKept);

@@ -19,7 +19,7 @@ namespace tallycast::rates {
 /// A region's sum for a key and a bin is a lower bound that only grows, at every meter that hears any of the region.
 /// So the greatest of them is one too, and the cells get only what raises that. Copies, losses and two meters of one
 /// region then need no agreement.
-class Tally {
+class RegionTally {
  public:
   /// Sums that grow slowly cross this seldom.
   static constexpr Duration kSweep = std::chrono::milliseconds(20);
@@ -41,7 +41,7 @@ class Tally {
   };
 
   /// It is one of 2^`sector_bits`.
-  explicit Tally(unsigned sector_bits) : most_rows_(kMostRows >> sector_bits) {}
+  explicit RegionTally(unsigned sector_bits) : most_rows_(kMostRows >> sector_bits) {}
 
   /// Both must outlive their use.
   void set_table(const Table& table, const SumKeys& sum_keys);

@@ -108,7 +108,7 @@ TEST(RegionalSums, AFullTallyPassesSignalsOnAndCountsNoneOfThemAgain) {
   constexpr std::uint32_t kKeys = 70'000;
   const rates::Table table({.limit = {{kLimit}}});
   const rates::SumKeys sum_keys;
-  rates::Tally tally(0);
+  rates::RegionTally tally(0);
   tally.set_table(table, sum_keys);
   Buffer records;
   for (const Key key : keys_from(0, kKeys)) {
