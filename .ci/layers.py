@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 SOURCES = Path("src")
-LAYERS = re.findall(r"^[a-z_/]+", (SOURCES / "layers.txt").read_text(), re.MULTILINE)
+LAYERS: list[str] = re.findall(r"^[a-z_/]+", (SOURCES / "layers.txt").read_text(), re.MULTILINE)
 OWN_NAMESPACE = ("cli", "process", "c", "detector")
 
 
