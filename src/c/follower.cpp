@@ -10,7 +10,7 @@
 namespace tallycast::c {
 
 KeyFollower::KeyFollower(const Variable& variable, std::vector<Key> keys, Duration interval, Duration max_age,
-                      KeyNews& news)
+                         KeyNews& news)
     : variable_(variable),
       keys_(std::move(keys)),
       news_(&news),

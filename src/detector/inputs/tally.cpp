@@ -49,7 +49,8 @@ std::vector<Metric> TrafficCounters::metrics() const {
   };
 }
 
-TrafficTally::TrafficTally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t, std::uint32_t)> note_sampled)
+TrafficTally::TrafficTally(Matcher matcher, Adder& traffic,
+                           std::function<void(std::uint32_t, std::uint32_t)> note_sampled)
     : matcher_(std::move(matcher)), traffic_(&traffic), note_sampled_(std::move(note_sampled)) {}
 
 void TrafficTally::spare_in(Adder& adder) { spared_ = &untimed(adder); }
