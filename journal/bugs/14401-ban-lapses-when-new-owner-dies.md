@@ -1,6 +1,6 @@
 # 14401. A ban ends during its flood if its router's new owner dies just after a move
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -18,10 +18,12 @@ The gap lasts until the flood's first proof at the new owner. By the code, that 
 
 ## Fix
 
-While a router may be passing from one ingress to another, each actor adds the heir to the carriers of its leases through the giver. That holds from an `apply` that changes the owner, or from an owner's return to its standby, until the heir has been heard for 15 s.
+While a router may be passing from one ingress to another, each actor adds the heir to the carriers of its leases through the giver. That holds from an `apply` that changes the owner, or from an owner's return to its standby, until the heir has been heard for ten minutes. It applies to floods that the giver last saw while the heir was heard.
+
+A first form passed once by luck. The finder showed that a flood's closing verdict undid it, that 15 s were too few for a router that is pointed by hand, and that a router may be renamed as it moves.
 
 Two other ways were weighed and not built. If the giver called itself blind while its heir is, two replicas that swap routers could keep each other blind. If the actors counted the giver as unheard, an owner that is stopped twice in a row would prolong every ban of its standby.
-An actor that starts during the move does not know of it, and relies on the others' leases.
+An actor that starts during the move does not know of it, and relies on the others' leases. The ban can still lapse if no actor has run throughout, or if the router reaches its heir over ten minutes after the `apply`.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 14403. A flood gets a second record if its ingress restarts before every actor has its samples
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -13,12 +13,12 @@ It showed in two runs of two. If the ingress stays down, or is not restarted, th
 
 ## Cause
 
-Probably this: the new run's first batch lets an actor go on past the time that the old run never sent, and the record is not marked for it. What the meters counted then passes for other traffic, and is not joined with the third actor's record of the victim.
+Asked for a flood's samples, the new run answered for the time before its start as if nothing had passed then. What the meters counted so passed for other traffic, at actors that took their view for complete.
 
 ## Fix
 
-None yet.
+A run says that it has not seen the time before its start. An actor applies that only to the time for which it lacks the last run's samples, or the one complete view would be marked as partial too.
 
 ## Test
 
-`tests/open/cases/routers/restart_doubles_a_record.py` shows it.
+`Records.AnIngressThatRestartsBeforeItsSamplesHaveLeftIsNamedAsMissing` failed before. The finder's script on real processes gave one record in two runs of two, and was then deleted.

@@ -81,7 +81,8 @@ void SampleFeed::take(Batch batch, Time now) {
   if (!is_same_run || batch.number != ingress.last.number + 1) {
     for (Flow& flow : std::views::values(flows_)) {
       if (batch.ingress < flow.streams.size()) {
-        flow.streams[batch.ingress].until = heard_until(flow, batch.ingress);
+        Stream& stream = flow.streams[batch.ingress];
+        stream.until_break = stream.until = heard_until(flow, batch.ingress);
       }
     }
     ++ingress.breaks;
@@ -90,6 +91,8 @@ void SampleFeed::take(Batch batch, Time now) {
     Flow& flow = flow_of(piece.subject, now);
     Stream& stream = flow.streams[batch.ingress];
     const Time lost_from = stream.breaks == ingress.breaks || stream.until == Time{} ? piece.from : stream.until;
+    // A new run does not know what this actor had of the last.
+    piece.unseen.first = std::max(piece.unseen.first, stream.until_break);
     stream.until = batch.until;
     stream.breaks = piece.is_last ? 0 : ingress.breaks;
     const auto delivery =

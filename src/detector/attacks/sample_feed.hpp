@@ -63,6 +63,8 @@ class SampleFeed {
   struct Stream {
     /// As of its last piece.
     Time until;
+    /// The same when batches were last lost, or the ingress restarted.
+    Time until_break;
     Time next_wish;
     /// While this equals the ingress's, the stream is open, and each batch speaks for it.
     std::uint32_t breaks = 0;

@@ -47,7 +47,7 @@ SamplePusher::SamplePusher(std::uint16_t id, SampleHost host,
       host_(std::move(host)),
       configuration_(std::move(configuration)),
       sampler_(std::move(sampler)),
-      sender_(id, random_id()),
+      sender_(id, random_id(), Clock::now()),
       thread_([this] { run(); }) {}
 
 SamplePusher::~SamplePusher() {

@@ -228,10 +228,12 @@ std::string SampleSender::pack(const Source& source, Time now) {
                 {kSliceOfPast, quota.samples, kQuotasForPast * quota.shares, 0, from});
     }
     const bool is_last = !stream->is_flagged && now >= stream->lasts_until;
-    const bool is_unseen = kept.after > stream->sent_until && std::ranges::count_if(samples, [&](const Sample& it) {
-                                                                return it.time <= kept.after;
-                                                              }) < kThinSamplesOfFlood;
-    const auto unseen = is_unseen ? std::pair(stream->sent_until, kept.after) : std::pair(now, now);
+    // What an earlier run sampled of a flood may never have left.
+    const Time seen_after = std::max(kept.after, stream->interest.since < began_ ? began_ : Time{});
+    const auto is_thin = [seen_after](const Sample& it) { return it.time <= seen_after; };
+    const bool is_unseen =
+        seen_after > stream->sent_until && std::ranges::count_if(samples, is_thin) < kThinSamplesOfFlood;
+    const auto unseen = is_unseen ? std::pair(stream->sent_until, seen_after) : std::pair(now, now);
     if (std::exchange(stream->must_show, false) || is_last || is_unseen || past != samples.begin()) {
       batch.add({subject, from, is_last, {.stride = stride, .has_gap = kept.after > from}, unseen},
                 {samples.begin(), past}, quota);

@@ -17,7 +17,8 @@ namespace tallycast::detector {
 /// gets the same batches in the same order, so all have the same evidence, however late they get it.
 class SampleSender {
  public:
-  SampleSender(std::uint16_t ingress, std::uint64_t run) : ingress_(ingress), run_(run) {}
+  SampleSender(std::uint16_t ingress, std::uint64_t run, Time began = {})
+      : ingress_(ingress), run_(run), began_(began) {}
 
   /// This node's own flag has gone up or down.
   void flag(const SampleInterest& interest, bool is_up, Time now);
@@ -74,6 +75,7 @@ class SampleSender {
 
   std::uint16_t ingress_;
   std::uint64_t run_;
+  Time began_;
   std::map<Subject, Stream> streams_;
   /// Of the streams that have ended lately.
   std::map<Subject, Time> sent_until_;

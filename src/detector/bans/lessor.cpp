@@ -313,23 +313,19 @@ void Lessor::issue(const Turn& turn) {
   }
   is_behind_ = due.size() > kMostWritten;
   if (!is_behind_ && heard_) {
-    for (const Succession succession : successions_.under_way(*heard_)) {
-      follow(succession, turn.now);
+    for (const auto& [succession, heir_heard] : successions_.under_way(*heard_)) {
+      follow(succession, heir_heard, turn.now);
     }
     extend_spell(turn.now);
   }
 }
 
-void Lessor::follow(Succession succession, Time now) {
-  for (Draft& draft : std::views::values(drafts_)) {
-    if (draft.flood.carriers.include(succession.giver)) {
-      draft.flood.carriers.add(succession.heir);
-    }
-  }
+void Lessor::follow(Succession succession, Time heir_heard, Time now) {
   Leases renewed;
   for (const Lease& lease : board_->leases()) {
     const Carriers& carriers = lease.flood.carriers;
-    if (lease.issuer == life_ && carriers.include(succession.giver) && !carriers.include(succession.heir)) {
+    if (lease.issuer == life_ && lease.flood.last_over <= heir_heard + kLead && carriers.include(succession.giver) &&
+        !carriers.include(succession.heir)) {
       Lease& next = renewed.leases.emplace_back(lease);
       next.flood.carriers.add(succession.heir);
       next.stamp = stamp_(now);

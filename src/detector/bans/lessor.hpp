@@ -101,8 +101,8 @@ class Lessor {
   /// Drops the drafts that are spent. Returns those that are due, with the largest of the new ones first.
   std::vector<Drafts::iterator> review(const Turn& turn);
   void write(const Remedy& remedy, Draft& draft, Time now);
-  /// Makes the heir a carrier of each flood that came through the giver.
-  void follow(Succession succession, Time now);
+  /// Makes the heir a carrier of each flood that last came through the giver while the heir was heard.
+  void follow(Succession succession, Time heir_heard, Time now);
   void extend_spell(Time now);
   void write_spell(Time now);
 

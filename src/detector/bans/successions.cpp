@@ -6,38 +6,41 @@
 namespace tallycast::detector {
 namespace {
 
-/// A move takes about 2 s, and a few more with far witnesses.
-constexpr Duration kLongestSuccession = std::chrono::seconds(15);
+/// A move takes seconds once the heir has the router's datagrams, but an operator may still have to point it there.
+constexpr Duration kLongestSuccession = std::chrono::minutes(10);
 
 }  // namespace
 
 void Successions::configure(const RouterPlaces& places) {
-  for (const auto& [name, place] : places) {
-    const auto before = places_.find(name);
+  for (const auto& [sender, place] : places) {
+    const auto before = places_.find(sender);
     if (before != places_.end() && before->second.owner != place.owner) {
-      due_[{before->second.owner, place.owner}].reset();
+      due_[{before->second.owner, place.owner}].since.reset();
     }
   }
   places_ = places;
 }
 
-std::vector<Succession> Successions::under_way(const Heard& heard) {
+std::vector<std::pair<Succession, Time>> Successions::under_way(const Heard& heard) {
   for (const RouterPlace& place : std::views::values(places_)) {
     if (place.standby && heard.unheard.contains(place.owner)) {
       due_.try_emplace({*place.standby, place.owner});
     }
   }
-  std::vector<Succession> found;
-  for (auto& [succession, since] : due_) {
+  std::vector<std::pair<Succession, Time>> found;
+  for (auto& [succession, heir] : due_) {
     if (heard.unheard.contains(succession.heir)) {
-      since.reset();
+      heir.since.reset();
     } else {
-      since = since.value_or(heard.until);
-      found.push_back(succession);
+      heir = {heir.since.value_or(heard.until), heard.until};
+    }
+    if (heir.last) {
+      found.emplace_back(succession, *heir.last);
     }
   }
-  std::erase_if(due_,
-                [&heard](const auto& one) { return one.second && heard.until - *one.second > kLongestSuccession; });
+  std::erase_if(due_, [&heard](const auto& one) {
+    return heard.until - one.second.since.value_or(heard.until) > kLongestSuccession;
+  });
   return found;
 }
 

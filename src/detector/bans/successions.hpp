@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "detector/alerts/alert.hpp"
@@ -22,13 +23,19 @@ struct Succession {
 class Successions {
  public:
   void configure(const RouterPlaces& places);
-  /// Those whose heirs are heard, and have not been for so long that the router must have passed.
-  std::vector<Succession> under_way(const Heard& heard);
+  /// Each with the time at which its heir was last heard. A flood that the giver saw after that has not passed.
+  /// One ends when its heir has been heard for so long that the router must have passed.
+  std::vector<std::pair<Succession, Time>> under_way(const Heard& heard);
 
  private:
+  struct HeirHeard {
+    /// Empty while it is not.
+    std::optional<Time> since;
+    std::optional<Time> last;
+  };
+
   RouterPlaces places_;
-  /// With the time since which the heir has been heard.
-  std::map<Succession, std::optional<Time>> due_;
+  std::map<Succession, HeirHeard> due_;
 };
 
 }  // namespace tallycast::detector

@@ -164,7 +164,9 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text, Orig
   read_actions(top.table("actions"), settings.cluster, rules.actions);
   fit_linger(top.table("actions"), settings, origin, rules);
   for (const Router& router : settings.routers->all()) {
-    rules.actions.router_places[router.name] = {router.owner, router.standby};
+    for (const Sender& sender : router.senders) {
+      rules.actions.router_places[sender.to_string()] = {router.owner, router.standby};
+    }
   }
   read_responses(top, rules.actions.exabgp);
   std::vector<Group> groups;

@@ -53,7 +53,7 @@ struct RouterPlace {
   std::uint16_t owner = 0;
   std::optional<std::uint16_t> standby;
 };
-/// By the router's name.
+/// By each of the router's senders, as text, since its name may change as it moves.
 using RouterPlaces = std::map<std::string, RouterPlace>;
 
 /// The same on every replica. With no file, script or pipe, the cluster only watches.

@@ -93,6 +93,15 @@ TEST_F(Records, TrafficThatCannotBeFetchedIsNotAVictims) {
   }
 }
 
+TEST_F(Records, AnIngressThatRestartsBeforeItsSamplesHaveLeftIsNamedAsMissing) {
+  scene.ingresses = 2;
+  scene.blocked = 1;
+  scene.restarts_at = 2s;
+  scene.flows = {{7, 7, 8000, 0s, 6s}};
+  run(10ms, 9s);
+  EXPECT_EQ(listed().at(kHost).value("missing_ingresses", Json()), Json({{{"replica", 1}, {"name", nullptr}}}));
+}
+
 TEST_F(Records, AFloodInOneFlowRecordHasThatFlowsTimesAndPort) {
   scene.flow_records = {{13s, flow_record(50'000, 0s, 10s, 3s)}};
   run(13s, 15s);

@@ -153,6 +153,8 @@ class Scene {
   double published_per_s = 0;
   std::size_t ingresses = 4;
   std::size_t blocked = 0;
+  /// The last ingress then starts again, with no samples, and none is blocked any more.
+  std::optional<Duration> restarts_at;
   std::size_t shares = 1024;
   std::size_t samples = 1024;
   std::uint32_t sampling = 1;
@@ -194,6 +196,11 @@ class Scene {
 
   void send(Time now) {
     for (std::uint16_t id = 0; Ingress & ingress : ingresses_) {
+      if (id + 1U == ingresses && restarts_at && now == kZero + *restarts_at) {
+        std::destroy_at(&ingress);
+        std::construct_at(&ingress)->sender = {id, 2, now - kTick};
+        blocked = 0;
+      }
       tick(ingress.sampler, now);
       if (now == flag.started) {
         ingress.sender.flag(SampleInterest::of(flag, id), true, now);

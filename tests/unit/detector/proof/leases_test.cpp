@@ -119,29 +119,40 @@ TEST_F(Leased, OnlyItsOwnIngressesHoldABan) {
 TEST_F(Leased, ABanWaitsForTheNewOwnerOfItsFloodsRouter) {
   const auto give_to = [this](std::uint16_t owner) {
     Routers declared;
-    declared.add({.name = "edge", .owner = owner});
+    declared.add({.name = fmt::format("edge{}", owner), .senders = {Sender{}}, .owner = owner});
     routers = std::make_shared<const Routers>(declared);
     set_linger(5s);
   };
+  chosen = {0};
   give_to(1);
   lasting = {{.victim = victim(7), .ingress = 1}};
   run(1s);
   give_to(2);
-  run(2s);
+  run(30s);
   lasting.clear();
+  const Time last_over = clock(0);
   unheard = {2};
-  EXPECT_THAT(announced_after(60s), SizeIs(1));
+  run(1s);
+  // The verdict that the flood has ended comes late, and names only the old owner.
+  prove(victim(7), [last_over](Conviction& it) {
+    it.last_over = it.proved_from = last_over;
+    it.ingresses = {{1, 1}};
+  });
+  run(60s);
+  EXPECT_THAT(announced(0), SizeIs(1));
   unheard.clear();
-  EXPECT_THAT(announced_after(20s), IsEmpty());
+  run(20s);
+  EXPECT_THAT(announced(0), IsEmpty());
   // The move is over, so a flood through the old owner is that one's alone.
+  run(10min);
   flood({.victim = victim(8), .ingress = 1});
   unheard = {2};
-  expect_end_after(5s);
+  expect_end_after(5s, 0);
 }
 
 TEST_F(Leased, ABanWaitsForAnOwnerThatTakesItsRouterBackAndNotForOneThatIsAway) {
   Routers declared;
-  declared.add({.name = "edge", .owner = 2, .standby = 1});
+  declared.add({.name = "edge", .senders = {Sender{}}, .owner = 2, .standby = 1});
   routers = std::make_shared<const Routers>(declared);
   set_linger(5s);
   unheard = {2};
