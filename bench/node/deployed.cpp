@@ -87,9 +87,8 @@ void Deployed::start_monitor(Record& record) {
   scraper_ = std::jthread([this, admit](const std::stop_token& stop) {
     set_time_slice(kSliceOfReports);
     for (; detection_ && !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
-      if (const auto report = monitor_->last(); detector::is_stalled(*report)) {
-        admit(*report);
-      }
+      // A report is shown until the next replaces it, or until it is so old that the node counts as stalled.
+      admit(*monitor_->last());
     }
   });
 }

@@ -118,6 +118,31 @@ TEST_P(SumsRules, OneWitnessSendsThoughTwoCannotHearEachOther) {
   sim.finish();
 }
 
+/// As on a full host, its first thread seldom runs and completes no rollup. More of them would only fill the host.
+TEST_P(SumsRules, AReplicaThatKeepsStandingStillAsksOneWitnessForWholeRollups) {
+  SumsScript sim(plan(2));
+  const Fabric::RuleId deaf = sim.fabric.drop(to({kR1}) & of_kind({Kind::kRollup}));
+  const auto senders = [&] {
+    return std::array{sim.served_by(kW0).snapshots_served, sim.served_by(kW1).snapshots_served,
+                      sim.served_by(kW2).snapshots_served};
+  };
+  const auto before = senders();
+  sim.hosts.kill(kR1);
+  sim.hosts.start(kR1);
+  for (int turn = 0; turn < 8; ++turn) {
+    sim.run_for(100ms);
+    sim.hosts.process(kR1).thread(Thread::Lane::kExact).stall_until(sim.world.now() + 700ms);
+    sim.run_for(700ms);
+  }
+  const auto after = senders();
+  if (after[0] != before[0] || after[1] != before[1]) {
+    throw Violation("P10", "several witnesses send whole rollups for a replica that takes none");
+  }
+  EXPECT_GT(after[2], before[2]);
+  sim.fabric.lift(deaf);
+  sim.finish();
+}
+
 TEST_P(SumsRules, ADiskThatWasReplacedCountsForNothing) {
   SumsScript sim(plan(2));
   // All that follow its next update. The restarted witness needs the earlier ones to recover.

@@ -10,6 +10,11 @@ constexpr std::size_t kFillingPart = 4;
 
 }  // namespace
 
+void TrainQueue::touch() {
+  memory_.emplace(kUsualBytes, Touch::kNow).grow(kBytes, Touch::kLater);
+  bytes_ = memory_->all();
+}
+
 std::span<std::uint8_t> TrainQueue::room() {
   const std::size_t taken = taken_.load(std::memory_order_acquire);
   const std::size_t waiting = given_.load(std::memory_order_relaxed) - taken;
@@ -39,6 +44,6 @@ bool TrainQueue::push(const Delivery& delivery, Time now) {
   return true;
 }
 
-bool TrainQueue::is_filling() const { return size() > kTrains / kFillingPart || end_ > kBytes / kFillingPart; }
+bool TrainQueue::is_filling() const { return size() > kTrains / kFillingPart || end_ > kUsualBytes / kFillingPart; }
 
 }  // namespace tallycast

@@ -10,11 +10,15 @@ namespace tallycast {
 /// A bounded queue in which neither thread ever waits. A train that was received into room() is not copied.
 class TrainQueue {
  public:
-  static constexpr std::size_t kBytes = std::size_t{8} << 20U;
+  /// A whole rollup of two million keys takes 9 MB and comes at once, between the pages of the others. A thread that
+  /// gets a core only now and then could never catch up if that did not fit.
+  static constexpr std::size_t kBytes = std::size_t{24} << 20U;
+  /// Only a thread that has fallen behind needs more.
+  static constexpr std::size_t kUsualBytes = std::size_t{8} << 20U;
   static constexpr std::size_t kTrains = 4096;
 
   /// Before any other call. A backlog comes when the host is full, and page faults would then take what is left of it.
-  void touch() { bytes_ = memory_.emplace(kBytes, Touch::kNow).all(); }
+  void touch();
 
   /// These three are for the thread that gives. The first has room for any train, or is empty if the queue is full.
   [[nodiscard]] std::span<std::uint8_t> room();

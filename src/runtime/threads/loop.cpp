@@ -22,6 +22,8 @@ constexpr Duration kMostLoopReceiving = 6ms;
 constexpr Duration kMostGivingWay = 20ms;
 /// A reader leaves a longer backlog to the thread.
 constexpr Duration kMostStandingIn = 2ms;
+/// Beyond those of take_pages(). It is about the pages of one nap.
+constexpr std::size_t kMostTrainsInTurn = 32;
 constexpr unsigned kFewSmallTrains = 4;
 constexpr Duration kStaleLook = 1ms;
 constexpr Duration kFreshLook = 100us;
@@ -251,11 +253,18 @@ void Loop::take_passed(std::size_t trains) {
   });
 }
 
+/// A thread that is short of time adopts each rollup before it takes the next, which would need fresh memory.
+bool Loop::take_what_was_passed() {
+  const Time began = Clock::now();
+  const std::size_t passed = fast_->passed().size();
+  const std::size_t taken = fast_->publishes() ? std::min(passed, kMostTrainsInTurn) : passed;
+  take_passed(taken);
+  return fast_->publishes() && (taken < passed || (fast_->passed().size() > 0 && Clock::now() - began > kMostGivingWay));
+}
+
 bool Loop::receive() {
   // What has waited comes first, so that the machine's time never runs backwards.
-  if (const std::size_t passed = fast_ != nullptr ? fast_->passed().size() : 0; passed > 0) {
-    take_passed(passed);
-  }
+  const bool has_left_pages = fast_ != nullptr && fast_->passed().size() > 0 && take_what_was_passed();
   // A reader that gets no core must not have its read given up while the reply lies in the socket.
   const bool leaves_replies = listened_until_ && Clock::now() < *listened_until_;
   Time limit = kNever;
@@ -270,6 +279,10 @@ bool Loop::receive() {
     deliver({from, datagram, datagram.size()}, Clock::now());
   }
   end_receiving(unfinished);
+  if (has_left_pages) {
+    std::ranges::for_each(work_->contexts(), [](Context& context) { context.backlogged = true; });
+    wake();
+  }
   return unfinished;
 }
 

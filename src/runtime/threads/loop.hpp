@@ -126,6 +126,8 @@ class Loop : public Network {
   void acquire(std::unique_lock<std::mutex>& held) const;
   /// Takes in the trains that the fast thread has passed on, and lets a caller who waits have the lock after each.
   void take_pages(std::unique_lock<std::mutex>& held);
+  /// Returns whether it has left trains that have waited, so that the machine knows only a part of what has come.
+  bool take_what_was_passed();
   void take_passed(std::size_t trains);
   /// Returns when the next is due.
   Time take_turn(std::unique_lock<std::mutex>& held);

@@ -17,4 +17,6 @@ mutant(any_rollup_catches_up ARestartedReplicaWaitsForAllThatWasSaved P5 exact/r
        "own_.proven >= started_" "rollup_standing_.run != 0")
 mutant(takeover_by_silence ASenderThatLagsIsReplacedThoughItIsNotSilent P3 exact/serving/rota.cpp
        "&Other::proven).proven" "&Other::heard).heard")
+mutant(slow_replica_asks_all AReplicaThatKeepsStandingStillAsksOneWitnessForWholeRollups P10 exact/replica/sums_taker.cpp
+       "intake_->resumed_at()" "kLongAgo")
 mutant(no_hearsay OneWitnessSendsThoughTwoCannotHearEachOther P10 exact/serving/rota.cpp "!reply.third.empty()" "false")

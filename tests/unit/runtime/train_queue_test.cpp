@@ -39,6 +39,18 @@ TEST(TrainQueue, ItAsksToBeEmptiedLongBeforeItRefusesATrain) {
   }
 }
 
+TEST(TrainQueue, AWholeRollupOfTwoMillionKeysFitsBesideASecondOfTheStream) {
+  constexpr std::size_t kWhole = 9'400'000;
+  constexpr std::size_t kStream = 75'000'000 / 8;
+  TrainQueue queue;
+  queue.touch();
+  const Buffer train(Inbox::kLargestTrain, 7);
+  for (std::size_t bytes = 0; bytes < kWhole + kStream; bytes += train.size()) {
+    ASSERT_TRUE(queue.push({kFrom, train, 100}, kNow)) << bytes;
+  }
+  queue.take(queue.size(), kNow, [&](const Delivery& one) { EXPECT_TRUE(std::ranges::equal(one.bytes, train)); });
+}
+
 TEST(TrainQueue, EveryTrainReachesASlowThreadWholeAndInOrder) {
   constexpr std::size_t kCount = 2000;
   const auto train_of = [](std::size_t number) {

@@ -99,8 +99,7 @@ class LostPages : public testing::Test {
     }
     return made;
   }
-  /// A switch brings only its head. Returns its id.
-  std::uint64_t bring(NodeId sender, std::uint64_t from, std::uint64_t to, std::size_t lost_pages) {
+  Rollup make(NodeId sender, std::uint64_t from, std::uint64_t to, std::size_t pages) {
     rig::Peer maker(cluster, sender);
     // Each gets another id.
     for (std::uint64_t draws = 0; draws < (10 * from) + to; ++draws) {
@@ -114,15 +113,36 @@ class LostPages : public testing::Test {
     }
     RollupDraft draft(std::move(head));
     for (const Segment& segment : segments.all()) {
-      draft.add(segment.lane, std::vector(std::exchange(lost_pages, 0), Buffer(8)));
+      draft.add(segment.lane, std::vector(std::exchange(pages, 0), Buffer(8)));
     }
     std::optional<Rollup> rollup;
     while (!rollup) {
       rollup = draft.sign(maker.context, totals.pool(), from == 0);
     }
-    intake.on_page(rig::kSwitch, Frame(rollup->frame(0)), now);
+    return std::move(*rollup);
+  }
+  /// A switch brings only its head. Returns its id.
+  std::uint64_t bring(NodeId sender, std::uint64_t from, std::uint64_t to, std::size_t lost_pages) {
+    Rollup rollup = make(sender, from, to, lost_pages);
+    intake.on_page(rig::kSwitch, Frame(rollup.frame(0)), now);
     intake.poll(5ms, false, now);
-    return rollup->id();
+    return rollup.id();
+  }
+  /// All of it has come, and its sender has said so. The replica stands still when it has taken the first pages.
+  void take_slowly(Rollup rollup, bool is_whole) {
+    constexpr std::uint32_t kFirstPages = 100;
+    for (std::uint32_t nth = 1; nth <= rollup.pages(); ++nth) {
+      intake.on_page(rig::kSwitch, Frame(rollup.frame(nth % rollup.pages())), now);
+      if (nth == kFirstPages) {
+        if (!is_whole) {
+          intake.on_announced(kFirst, {.id = rollup.id(), .multicast = true}, false, {}, now);
+        }
+        replica.context.backlogged = true;
+        intake.poll(5ms, false, now += 1s);
+        replica.context.backlogged = false;
+      }
+    }
+    intake.poll(5ms, false, now);
   }
   /// Whom it asks for each rollup in that time. Nobody answers.
   std::map<std::uint64_t, std::set<NodeId>> asked_in(Duration length) {
@@ -204,6 +224,18 @@ TEST_F(LostPages, AShortFetchFollowsAStandstillAndALongOneAnyOtherLoss) {
   EXPECT_TRUE(asked_in(4s).contains(few));
   const std::uint64_t many = bring(kFirst, 5, 8, 600);
   EXPECT_TRUE(asked_in(100ms).contains(many));
+}
+
+TEST_F(LostPages, ThatOnlyWaitForASlowThreadCostNoRollup) {
+  take_slowly(make(kFirst, 5, 7, 700), false);
+  EXPECT_EQ(totals.vector().height(), 7);
+}
+
+TEST_F(LostPages, ThatOnlyWaitForASlowThreadCostNoWholeRollup) {
+  bring(kFirst, 7, 9, 0);
+  ASSERT_TRUE(intake.needs_whole());
+  take_slowly(make(kSecond, 0, 9, 700), true);
+  EXPECT_FALSE(intake.needs_whole());
 }
 
 }  // namespace

@@ -321,8 +321,9 @@ std::size_t SumsTaker::choose_whole_source(Time now) const {
     });
     return std::pair(!is_by_sender, places.round_trip(context_->self, witness));
   });
-  const auto turn =
-      static_cast<std::size_t>((now - stuck_since_.value_or(now)) / (sums::kRollupOverdue + least_timeout(now)));
+  // No other witness can help one that stands still itself, and all who wait would get the pages of both.
+  const Time since = std::max(stuck_since_.value_or(now), intake_->resumed_at());
+  const auto turn = static_cast<std::size_t>((now - since) / (sums::kRollupOverdue + least_timeout(now)));
   return answering.empty() ? witnesses_.size() - 1 : answering[turn % answering.size()];
 }
 

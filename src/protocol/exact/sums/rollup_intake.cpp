@@ -429,7 +429,7 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
 /// and take seconds. One multicast of a whole rollup serves all who are behind, however much each has missed.
 void RollupIntake::skip_missed(Time now) {
   resumed_at_ = now - kStandstill > std::exchange(polled_at_, now) ? now : resumed_at_;
-  if (now - resumed_at_ > kAfterStandstill || !totals_->takes_all()) {
+  if (now - resumed_at_ > kAfterStandstill || !totals_->takes_all() || context_->backlogged) {
     return;
   }
   for (auto next = assemblies_.begin(); next != assemblies_.end();) {
@@ -489,7 +489,10 @@ Time RollupIntake::poll(Duration timeout, bool is_starved, Time now) {
   if (coming != nullptr && coming->sealed != kNever) {
     next = std::min(next, fetch(*coming, timeout, now));
   }
-  give_up_stalled(timeout, now);
+  // The pages that seem to be missing may be waiting here.
+  if (!context_->backlogged) {
+    give_up_stalled(timeout, now);
+  }
   wants_whole_since_ = needs_whole_ && whole() == nullptr ? std::min(wants_whole_since_, now) : kNever;
   return next;
 }

@@ -52,6 +52,8 @@ class RollupIntake {
   [[nodiscard]] Time heard_at() const { return std::max(adopted_at_, page_at_); }
   /// The share of the last few rollups' pages that no switch brought.
   [[nodiscard]] double loss() const { return lost_ / std::max(expected_, 1.0); }
+  /// The last poll that came after it had stood still.
+  [[nodiscard]] Time resumed_at() const { return resumed_at_; }
   /// No rollup that it knows of leads on from its vector.
   [[nodiscard]] bool needs_whole() const { return needs_whole_; }
   /// Since when it has needed a whole one and had none on its way, or kNever.
