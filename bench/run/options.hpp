@@ -24,6 +24,8 @@ struct Options {
   /// "sums", "updates", or empty for sums wherever there are aggregators.
   std::string takes;
   std::uint16_t rates_only = 0;
+  /// Saves the work of the scheduled reads. It is off because the run then checks no answer. Turn it on only to compare
+  /// with a system that has no reads. See journal/summing-tier.md.
   bool no_reads = false;
   /// This many leaves take their frames from the switches, and the rest from these. Zero: all from the switches.
   std::uint16_t first_tier = 0;
@@ -35,7 +37,10 @@ struct Options {
   std::size_t host_index = 0;
   /// This many hosts, from the first, run the switches, witnesses and aggregators, and no replicas.
   std::size_t service_hosts = 0;
-  /// Each region in turn has an equal part of the hosts, and `service_hosts` of its own.
+  /// Each region in turn has an equal part of the hosts, and `service_hosts` of its own. The network between the
+  /// hosts then makes the map's delay and loss, which tests real queues and spares the receivers' threads that work. It
+  /// is off because ordinary hosts are close together, so a run would have no distance at all. Turn it on where the
+  /// hosts are as far apart as the map says. See journal/separate-machines.md.
   bool real_paths = false;
   std::filesystem::path key_file;
 };

@@ -102,7 +102,8 @@ struct Tuning {
   Duration freshness_bound = std::chrono::milliseconds(20);
   /// Answers are stale while more than this share of the publishers is silent or holds counts back.
   double max_silent_share = 0.5;
-  /// Publishers spread their ticks over the interval, unless this is set.
+  /// Publishers spread their ticks over the interval, unless this is set. It shows what the worst bursts cost, and is
+  /// off because they fill queues. Turn it on only to measure that. See journal/unseen-loads.md.
   bool aligned_ticks = false;
   /// Registers in each switch.
   std::uint32_t registers = kMaxRegisters;

@@ -45,7 +45,10 @@ struct Group {
   std::optional<std::string> response;
   /// The response that diverts all its prefixes once its sum is proved to be over the limit, or empty.
   std::string on_sum;
-  /// Its members' limits are policed. `response` is then that of the bans which follow, or kNoBan.
+  /// Its members' limits are policed, or its sum's. `response` is then that of the bans which follow, or kNoBan. That
+  /// holds a flood to its limit within 50 ms, and keeps the victim online. It is off because it drops harmless packets
+  /// with the flood's, and needs every input to be an interface that can drop. Turn it on where the replicas run on the
+  /// routers, once a dry run has dropped nothing. See journal/policing.md.
   bool polices = false;
   bool polices_sum = false;
   /// What it polices is only counted. That shows what a limit would drop, and is off because it protects nobody. Turn
