@@ -63,5 +63,4 @@ The default actors follow from the map, and an unban is confirmed by the actors 
 
 ## Left
 
-- On the small side of a cut, `bans` and `attacks` take 10 to 20 s, since the replica waits for each far actor before it gives a stale list.
 - Prefixes are saved one piece of 128 KiB after another.

@@ -2,16 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <cerrno>
 #include <map>
-#include <thread>
 
 #include "detector/config/distance.hpp"
-#include "detector/http/call_source.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/revisions/calls.hpp"
-#include "runtime/config/host_port.hpp"
-#include "runtime/net/port_probe.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -19,8 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 using detector::NodeName;
 
-/// A silent host delays every command by this.
-constexpr Duration kPromptAnswer = 300ms;
 constexpr Duration kLendLimit = 2s;
 
 constexpr NodeName kNobody{Role::kReplica, kMaxReplicas};
@@ -44,29 +37,14 @@ std::vector<NodeName> envoys_of(const Cluster& cluster) {
 
 /// In the order in which they accept a connection. None in a cluster with no regions.
 std::vector<NodeName> answering_envoys(const Cluster& cluster, std::size_t enough) {
-  std::vector<NodeName> answering;
-  std::vector<std::pair<NodeName, PortProbe>> probes;
-  for (const NodeName envoy : cluster.paths.empty() ? std::vector<NodeName>() : envoys_of(cluster)) {
-    const std::string& address = envoy.in(cluster).http;
-    probes.emplace_back(envoy, PortProbe(HostPort::parse(address).socket_address(), SOCK_STREAM,
-                                         detector::source_of_call(cluster, address)));
-  }
-  const Time deadline = Clock::now() + kPromptAnswer + detector::longest_round_trip(cluster);
-  for (; !probes.empty() && answering.size() < enough && Clock::now() < deadline; std::this_thread::sleep_for(1ms)) {
-    for (auto probe = probes.begin(); probe != probes.end();) {
-      const int outcome = probe->second.outcome(0ms);
-      if (outcome == 0) {
-        answering.push_back(probe->first);
-      }
-      probe = outcome == ETIMEDOUT ? probe + 1 : probes.erase(probe);
-    }
-  }
-  return answering;
+  return cluster.paths.empty() ? std::vector<NodeName>()
+                               : detector::Client(cluster).in_reach(envoys_of(cluster), enough);
 }
 
 std::vector<NodeName> few_that_answer(const detector::Client& client) {
   const std::vector<NodeName> few = detector::some_others(client.cluster(), nearest_replica(client.cluster()), 0);
-  const std::vector<detector::HttpAnswer> answers = client.ask_all(few, {.path = "/readyz", .timeout = kPromptAnswer});
+  const std::vector<detector::HttpAnswer> answers =
+      client.ask_all(few, {.path = "/readyz", .timeout = detector::kPromptAnswer});
   std::vector<NodeName> answering;
   for (std::size_t i = 0; i < few.size(); ++i) {
     if (answers[i].status != 0) {

@@ -161,6 +161,18 @@ HttpResponse list_findings(const AttackTracker& tracker, const Request& request)
   throw HttpError(http_status::kMalformed, error.what());
 }
 
+bool is_stale_list(const HttpAnswer& answer) { return answer.ok() && !answer.body.value("fresh", true); }
+
+/// With a stale list in hand, it waits for no actor that is beyond a cut.
+HttpAnswer freshest_of(HttpAnswer list, const HttpPeers& peers, std::span<const NodeName> actors, const Call& call) {
+  for (const NodeName actor : peers.in_reach(actors)) {
+    if (HttpAnswer answer = is_stale_list(list) ? peers.ask(actor, call) : HttpAnswer{}; answer.ok()) {
+      list = std::move(answer);
+    }
+  }
+  return list;
+}
+
 HttpResponse relay(const HttpAnswer& answer) { return HttpResponse::json(answer.body, answer.status); }
 
 }  // namespace
@@ -189,7 +201,6 @@ std::vector<NodeName> AttacksApi::all_actors() const {
 HttpAnswer AttacksApi::ask_actors(const Call& call) const {
   std::string cause = "the cluster has none";
   std::string lost;
-  std::optional<HttpAnswer> stale;
   const Time deadline = Clock::now() + kSettlingLimit + (kTripsInTravel * peers_.longest_round_trip());
   for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
     may_settle = false;
@@ -198,11 +209,11 @@ HttpAnswer AttacksApi::ask_actors(const Call& call) const {
     std::ranges::copy_if(all_actors(), std::back_inserter(names), [heard = names](NodeName name) {
       return std::ranges::count(heard, name.id, &NodeName::id) == 0;
     });
-    for (const NodeName actor : names) {
+    for (auto next = names.begin(); next != names.end();) {
+      const NodeName actor = *next++;
       HttpAnswer answer = peers_.ask(actor, call);
-      if (answer.ok() && !answer.body.value("fresh", true)) {
-        stale = std::move(answer);
-        continue;
+      if (is_stale_list(answer)) {
+        return freshest_of(std::move(answer), peers_, {next, names.end()}, call);
       }
       if (answer.status != 0 && answer.status != http_status::kUnavailable) {
         return answer;
@@ -210,9 +221,6 @@ HttpAnswer AttacksApi::ask_actors(const Call& call) const {
       may_settle = may_settle || answer.status != 0;
       cause = fmt::format("{}: {}", actor.to_string(), answer.error());
       lost = answer.is_lost ? cause : lost;
-    }
-    if (stale) {
-      return *stale;
     }
   }
   if (call.method == Method::kPost && !lost.empty()) {

@@ -83,11 +83,14 @@ class HistoryReader {
     return bodies;
   }
 
-  /// Former actors are asked only if the others may lack something. Silent ones cost a timeout, so they are asked only
-  /// if no answer is fresh. An actor that is in touch copies their entries as soon as it can reach them.
+  /// Former actors are asked only if the others may lack something. Silent ones may cost a timeout, so they are asked
+  /// only if no answer is fresh. An actor that is in touch copies their entries as soon as it can reach them.
   std::vector<MergedAttack> find(const HttpQuery& query, std::size_t count) {
     const Call call{.path = kEntriesPath, .query = query, .timeout = time_to_list(count)};
-    std::map<std::uint16_t, Json> bodies = ask(peers_->heard(names_of(actors_)), call);
+    // On the small side of a cut between regions, silence does not tell who is beyond it.
+    const std::vector<NodeName> heard = peers_->heard(names_of(actors_));
+    std::map<std::uint16_t, Json> bodies =
+        ask(peers_->longest_round_trip() > Duration{} ? peers_->in_reach(heard) : heard, call);
     const auto lacks_nothing = [&](const Json& body) {
       return body.at("fresh") == true &&
              std::ranges::all_of(body.at("unheard"), [&](std::uint16_t id) { return bodies.contains(id); });
@@ -103,7 +106,7 @@ class HistoryReader {
           others.erase(id);
         }
       }
-      bodies.merge(ask(names_of(others), call));
+      bodies.merge(ask(bodies.empty() ? names_of(others) : peers_->in_reach(names_of(others)), call));
     }
     if (bodies.empty()) {
       throw HttpError(http_status::kUnavailable, "no actor can answer, and only they keep the history");

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <cerrno>
 #include <future>
+#include <thread>
 
 #include "detector/bans/json_input.hpp"
 #include "detector/config/distance.hpp"
@@ -16,6 +18,7 @@
 #include "detector/http/url_client.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
+#include "runtime/net/port_probe.hpp"
 
 namespace tallycast::detector {
 namespace {
@@ -184,6 +187,31 @@ std::vector<HttpAnswer> Client::ask_all(std::span<const NodeName> nodes, const C
     }
   }
   return answers;
+}
+
+std::vector<NodeName> Client::in_reach(std::span<const NodeName> nodes, std::size_t enough) const {
+  std::vector<NodeName> reached;
+  std::vector<std::pair<NodeName, PortProbe>> probes;
+  for (const NodeName node : nodes) {
+    if (const std::string& address = node.in(*cluster_).http; !address.empty()) {
+      probes.emplace_back(
+          node, PortProbe(HostPort::parse(address).socket_address(), SOCK_STREAM, source_of_call(*cluster_, address)));
+    }
+  }
+  const Time deadline = Clock::now() + kPromptAnswer + longest_round_trip(*cluster_);
+  // The last look comes after the deadline, however long this thread has stood still.
+  for (bool is_last = false; !is_last && !probes.empty() && reached.size() < enough;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    is_last = Clock::now() >= deadline;
+    for (auto probe = probes.begin(); probe != probes.end();) {
+      const int outcome = probe->second.outcome({});
+      if (outcome == 0) {
+        reached.push_back(probe->first);
+      }
+      probe = outcome == ETIMEDOUT ? probe + 1 : probes.erase(probe);
+    }
+  }
+  return reached;
 }
 
 Client operator_client(const Settings& settings) {

@@ -17,6 +17,9 @@ namespace tallycast::detector {
 /// How the error begins when an order was sent to a node that did not answer.
 inline constexpr std::string_view kOutcomeUnknown = "it is not known whether the order takes effect";
 
+/// How long a host is awaited when its answer is not needed. A silent one delays every command by this.
+inline constexpr Duration kPromptAnswer = std::chrono::milliseconds(300);
+
 struct HttpAnswer {
   /// Zero if the node did not answer.
   unsigned status = 0;
@@ -50,6 +53,9 @@ class Client {
   [[nodiscard]] HttpAnswer ask(NodeName node, const Call& call) const;
   /// Asks many at a time, so that dead hosts cost one timeout between them. Answers are in the order of `nodes`.
   [[nodiscard]] std::vector<HttpAnswer> ask_all(std::span<const NodeName> nodes, const Call& call) const;
+  /// Those that accept a connection within kPromptAnswer and a round trip, in the order in which they do. It returns as
+  /// soon as it has `enough`. A call to a host beyond a cut would take its whole timeout to fail.
+  [[nodiscard]] std::vector<NodeName> in_reach(std::span<const NodeName> nodes, std::size_t enough = SIZE_MAX) const;
 
  private:
   /// If there is a `long_body`, it gets that of a long answer, unparsed.

@@ -24,6 +24,9 @@ struct HttpPeers {
   [[nodiscard]] std::vector<HttpAnswer> ask_all(std::span<const NodeName> nodes, const Call& call) const {
     return Client(roster->get()->cluster).ask_all(nodes, call);
   }
+  [[nodiscard]] std::vector<NodeName> in_reach(std::span<const NodeName> nodes) const {
+    return Client(roster->get()->cluster).in_reach(nodes);
+  }
 
   [[nodiscard]] Duration longest_round_trip() const { return detector::longest_round_trip(roster->get()->cluster); }
 
