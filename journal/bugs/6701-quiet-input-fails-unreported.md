@@ -1,6 +1,6 @@
 # 6701. A quiet input's failure is reported after more than 2 s
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -18,10 +18,12 @@ P9 reports blindness within 2 s. An input that is usually quiet gets 16 times it
 
 A router is silent after its declared `silent_after_ms`, and no longer after a multiple of its usual gap. The default for sFlow is 1.5 s. A router that is quiet for longer is called blind until its operator states how long it may be.
 
+An interface has a `silent_after_ms` too, which is 1.5 s by default. It holds for all frames and for tracked traffic.
+
 ## Test
 
-`test_a_quiet_router_is_missed_after_its_declared_silence_even_by_an_owner_that_has_restarted`, in tests/cluster/test_owners.py.
+`test_a_quiet_router_is_missed_after_its_declared_silence_even_by_an_owner_that_has_restarted`, in tests/cluster/test_owners.py, and `IsSilentAfterItsStatedTimeHoweverQuietItUsuallyIs` in `interface_test.cpp`.
 
 ## What is left
 
-An interface that is usually quiet, and keeps its carrier, still gets 16 times its usual gap. It has no `silent_after_ms`.
+The pace is still guessed for a part of an input that goes on otherwise, such as one of several routers that mirror into one tunnel.

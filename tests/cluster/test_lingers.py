@@ -66,6 +66,9 @@ def test_a_ban_waits_while_most_datagrams_are_lost(exporting, log):  # noqa: F81
 def test_a_linger_that_an_input_cannot_honour_is_refused(up, tmp_path, log):  # noqa: F811
     cluster = up(replicas=1, prefixes=[NET], rules=log.rules(LIMIT, "linger_ms = 5000"))
     plain = cluster.file.read_text()
+    for silence, cause in [(60_000, "needs 61500 ms"), (10, "must be from 1000")]:
+        cluster.file.write_text(f'{plain}\n[[input]]\ninterface = "lo"\nsilent_after_ms = {silence}\n')
+        assert cause in cluster.run("check", status=1).stderr
     for keys, least in [({"silent_after_ms": 60_000}, 62_500), ({"sends": "flows", "timeout_ms": 10_000}, 33_500)]:
         tables = router_tables(0, ("127.0.0.2", 6343), **keys)
         cluster.file.write_text(plain + tables.replace("sflow = ", "ipfix = " if "sends" in keys else "sflow = "))

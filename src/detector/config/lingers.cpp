@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "detector/inputs/pulse.hpp"
-
 namespace tallycast::detector {
 namespace {
 
@@ -33,7 +31,7 @@ std::map<std::uint16_t, LeastLinger> least_lingers(const Settings& settings) {
   for (const InputSpec& input : settings.inputs) {
     for (const std::uint32_t id : input.replicas) {
       if (!input.interface.empty()) {
-        need(id, Pulse::kLeastPatience + kSilenceTravels, "the interface " + input.interface);
+        need(id, input.silent_after + kSilenceTravels, "the interface " + input.interface);
       }
     }
   }

@@ -109,6 +109,10 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
         R"(cannot be "any", which sees a packet again at each bridge, bond and VLAN; give each interface an [[input]])");
   } else {
     input.capture = read_capture_way(section);
+    section.read("silent_after_ms", input.silent_after);
+    if (input.silent_after < std::chrono::seconds(1) || input.silent_after > std::chrono::hours(1)) {
+      section.fail("silent_after_ms", "must be from 1000 to 3600000");
+    }
   }
   section.finish();
   for (const auto& [key, value] : section.canonical()) {

@@ -32,6 +32,8 @@ struct InputSpec {
   std::vector<std::uint32_t> replicas;
   std::string interface;
   CaptureWay capture = CaptureWay::kAuto;
+  /// Of an interface.
+  Duration silent_after = Pulse::kLeastPatience;
   std::optional<ExporterOptions> listener;
   std::filesystem::path pcap;
   /// The capture plays from the time in this file, once that appears. See write_start_file().

@@ -44,6 +44,7 @@ class InterfaceSource final : public Source {
         capture_(port_, inside.tunnel, way),
         watch_(index_),
         lapse_shown_until_(was_lost ? Clock::now() + kLapseShown : Time{}) {
+    set_silent_after(Pulse::kLeastPatience);
     for (const std::string& device : interface_names(stack_of(index_))) {
       if (auto order = merging(device)) {
         std::ignore = ask_kernel(device, SIOCETHTOOL, &*order);
@@ -320,7 +321,9 @@ class InterfaceSource final : public Source {
     } else if (silent()) {
       troubles.push_back(
           {"input_silent",
-           fmt::format("The interface {} is up but receives nothing. Check the mirror that feeds it.", interface_)});
+           fmt::format("The interface {} is up but receives nothing. Check the mirror that feeds it. If it is only "
+                       "quiet, raise the silent_after_ms of its [[input]].",
+                       interface_)});
     }
   }
 

@@ -17,6 +17,8 @@ class Pulse {
  public:
   static constexpr Duration kLeastPatience = std::chrono::milliseconds(1500);
 
+  /// From now on it waits for exactly so long, whatever the pace.
+  void set_patience(Duration stated) { stated_ = stated; }
   /// The first call starts the wait for the first beat.
   void begin(Time now) { last_ = last_.value_or(now); }
 
@@ -37,9 +39,10 @@ class Pulse {
  private:
   /// With random arrivals, one gap in nine million is 16 times the mean. sFlow exporters may hold samples for 1 s.
   [[nodiscard]] Duration patience() const {
-    return std::clamp<Duration>(16 * mean_gap_, kLeastPatience, std::chrono::minutes(2));
+    return stated_.value_or(std::clamp<Duration>(16 * mean_gap_, kLeastPatience, std::chrono::minutes(2)));
   }
 
+  std::optional<Duration> stated_;
   std::optional<Time> last_;
   Duration mean_gap_{};
   bool beaten_ = false;

@@ -63,11 +63,16 @@ class Source {
 
   /// Counts the traffic up to `now` and flushes the tally. Never waits for traffic, and bad input never throws.
   void pull(Time now, TrafficTally& tally);
-  /// These two hold from the next pull. The source keeps what has arrived, and what it knows of its exporters.
+  /// These three hold from the next pull. The source keeps what has arrived, and what it knows of its exporters.
   void set_inside(const Mirror& inside) {
     if (inside != unwrapper_.mirror()) {
       unwrapper_ = Unwrapper(inside);
     }
+  }
+  /// For an interface: how long it may go without tracked traffic.
+  void set_silent_after(Duration span) {
+    arrivals_.set_patience(span);
+    matches_.set_patience(span);
   }
   /// For a listener, whose protocol and address must stay the same.
   virtual void set_options(const ExporterOptions& /*options*/) {}

@@ -72,7 +72,9 @@ std::unique_ptr<Source> open_interface(const std::string& cluster, const InputSp
       return true;
     }
   };
-  return open_interface(input.interface, input.inside, was_lost, is_read, input.capture);
+  auto source = open_interface(input.interface, input.inside, was_lost, is_read, input.capture);
+  source->set_silent_after(input.silent_after);
+  return source;
 }
 
 /// How many of `others` see the packets of this interface.
@@ -439,6 +441,8 @@ void Inputs::adjust(std::size_t place, const InputSpec& input) {
   sources_[place]->set_inside(input.inside);
   if (input.listener) {
     sources_[place]->set_options(*input.listener);
+  } else {
+    sources_[place]->set_silent_after(input.silent_after);
   }
 }
 

@@ -281,6 +281,28 @@ TEST_P(Interface, TellsASilentLinkFromOneWithNoCarrier) {
   EXPECT_TRUE(eventually([&] { return source->troubles().at(0).cause == "input_no_carrier"; }));
 }
 
+TEST_P(Interface, IsSilentAfterItsStatedTimeHoweverQuietItUsuallyIs) {
+  Time now = Clock::now();
+  source->pull(now, meter.tally());
+  ASSERT_TRUE(eventually([&] { return source->troubles().empty(); }));
+  for (std::uint64_t sent = 1; sent <= 20; ++sent) {
+    now += std::chrono::seconds(1);
+    send("far", ipv4_frame("192.0.2.1", 100), 1);
+    ASSERT_TRUE(eventually([&] {
+      source->pull(now, meter.tally());
+      return meter.counters().matched == sent;
+    }));
+  }
+  const auto troubles_after = [&](int seconds) {
+    source->pull(now + std::chrono::seconds(seconds), meter.tally());
+    return troubles_of(*source);
+  };
+  EXPECT_THAT(troubles_after(2), testing::ElementsAre(testing::StartsWith("input_silent")));
+  source->set_silent_after(std::chrono::minutes(5));
+  EXPECT_THAT(troubles_after(300), testing::IsEmpty());
+  EXPECT_THAT(troubles_after(301), testing::ElementsAre(testing::StartsWith("input_silent")));
+}
+
 TEST_P(Interface, SaysWhenFramesAreFarOverItsMtu) {
   ASSERT_TRUE(ip({"set", "near", "mtu", "9000"}));
   ASSERT_TRUE(ip({"set", "far", "mtu", "9000"}));
