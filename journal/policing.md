@@ -27,7 +27,7 @@ With one share for all, a move changes nothing. The price is that growth passes 
 
 **Pulses.** I first accepted that each pulse passes too. A tester then got 94% of a flood of any size through, with 20 ms on and 40 off, and the seeded test delivered up to 44 times the limit.
 Holding the last share for longer would have dropped harmless traffic after every flood. So a meter looks for three pulses in its bins, and only then reports their mean, until the next is 30 ms overdue. That delivers 0.8 to 1.2 times the limit from the fourth pulse on.
-Irregular pulses still pass. Stopping those needs a cap at each ingress, which would be a token bucket in the kernel.
+Irregular pulses need [a cap at each interface](#a-cap-at-each-interface).
 
 **TCP.** I expected random drops to suit it. But the loop has 25 ms of delay, so the first loss comes when the senders are a few percent over, and with 60 packets in a window nearly every sender loses one, and all halve together.
 These are 100 Reno-like senders with round trips of 10 to 80 ms, over 20 seeds of `policing_test.cpp`:
@@ -49,6 +49,37 @@ Counting only what the narrower limit passes would be exact, but needs a second 
 **New rules.** Renaming a group changes the ids of its limits for hosts, and nodes take up rules at different moments. The host's readings then stop while the prefix's go on, and the prefix would be charged with the host's flood. So an excess counts for 2 s after its last reading.
 
 **Limits that only overlap.** At first any two limits that could share a packet were nested, to be safe. A tester then sent fragments and SYNs to one host, and the first flood's excess hid the second whole. Now only a limit that lies wholly inside another counts as narrower.
+
+## A carpet's start
+
+A meter reports 128 readings in a turn, so 400 flooded hosts take four turns, and their prefix was read twice before that (bug 12905).
+
+| option | why not, or why |
+| --- | --- |
+| Report every reading at once. | 4,096 readings are over 100 kB for each replica in 5 ms. |
+| The replica waits while it goes on learning of new hosts. | Another prefix's carpet can take all the turns, and this one then seems to have no flooded hosts. |
+| Wait only for hosts that were never read, as the bug's file proposed. | The first reading of a host was zero in the log, since it is of bins 13 ms old. A carpet that grows has no new hosts. |
+| **Each report states its meter's lag.** | A wider limit confirms a rise only once all others were read since. It costs four bytes, and nothing under 128 floods. Above that, a wider limit starts up to two rounds of readings later. |
+
+Only the last was built. In ten starts of a carpet on 400 hosts, the neighbour lost 70, 97 and 111 of about 4,500 packets before, and none in five runs after. With 600 hosts it lost 103 and then none, and with 2,000 it lost 340 and then none.
+
+## A cap at each interface
+
+A pulse of 20 ms is over before its share has come (bug 12801). What one interface gets is never more than the network does, so an interface that has passed more than the limit in a window has its own proof.
+A plain token bucket lacks that proof: once a flood has emptied it, it drops bursts that are under the limit. So the kernel counts windows.
+
+These are single runs on three busy cores, through one veth. TCP had a limit of 300 Mbit/s. The pulses were 30 times their limit, for 20 ms in every 220.
+
+| the interface drops | one TCP flow | twenty | pulses, in limits |
+| --- | --- | --- | --- |
+| Only by its share | 567 | 987 | 2.2 |
+| Also the rest of a window that has had 1.2 limits | 38 | 77 | 0.3 |
+| **The same at 1.1 limits, and only once 250 ms of savings are spent too** | 285 | 241 | 0.7 |
+
+I expected the second to be enough. But TCP spends a window's allowance at once, and then times out for 200 ms. Savings give it that time back. What the cap drops is charged to them as well, so a flood that does not back off soon has none.
+
+A wider limit has no cap, because it could not tell a new flood on one host from the neighbours' traffic. A cap lasts only while a meter is heard, so a replica that is alone still drops nothing.
+The library's packet threads share no counter, and have no cap.
 
 ## With real packets
 

@@ -310,6 +310,8 @@ struct PresentRates {
   std::vector<PresentRate> rates;
   /// At the meter: some have changed enough to be worth waking the replicas for.
   bool is_news = false;
+  /// Zero unless more subjects are over than a meter reads at once. Some may then not have been read for so long.
+  Duration lag{};
 };
 
 /// Either the subjects that have just risen through their limits, or a part of the regular list, or a survey, or

@@ -1,6 +1,6 @@
 # 12801. Short pulses that are rare or irregular pass policing
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,8 +12,12 @@ An ingress learns of a flood 20 to 30 ms after it begins, and forgets it as soon
 
 ## Fix
 
-None yet. A ban through `then` ends such a flood. An ingress whose own traffic is over the limit needs no report, so a token bucket in the kernel, kept for a few seconds after a flood, would hold it to one limit for each ingress.
+For 30 s after a flood, each interface also [caps](../policing.md#a-cap-at-each-interface) what it passes, and needs no report for that.
+
+## What is left
+
+The cap holds each interface to one limit, so such pulses through many interfaces can pass as many limits. A limit that may hold a narrower policed one has no cap, and neither has the library's `Policer`. The manual states both.
 
 ## Test
 
-`tests/open/cases/policing_lags.py pulses` shows it. `HoldsAFloodInPulsesToItsLimitOnAverage` in `policing_test.cpp` covers the pulses that are held.
+`DropsOnlyOnceMoreThanItsAllowanceHasPassedInAWindow` and `DropsNothingUntilItsSavingsAreSpentToo` in `kernel_test.cpp`, and the two tests of caps in `drop_book_test.cpp`.

@@ -1,6 +1,6 @@
 # 12905. The start of a wide carpet costs a neighbour a few packets
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,12 +12,12 @@ Status: open
 
 ## Cause
 
-Probably this: a meter reports 128 readings in a turn, so the prefix is read twice before all its hosts are read once.
+A meter reports 128 readings in a turn. A log of a real run showed the prefix read twice, at over 100,000 pps, when the hosts that had been read explained 40,000. So the rest was charged to all of the prefix.
 
 ## Fix
 
-None yet. P14's edges state it. A wider limit could wait while narrower gauges have never been read.
+Each report says how long the meter has left any subject unread. A wider limit goes only by a rate that it has had throughout a time in which all others were read. See [policing](../policing.md#a-carpets-start).
 
 ## Test
 
-`tests/open/cases/policing_lags.py carpet` shows it.
+`APrefixWaitsUntilAMeterHasReadAllOfItsFloodedHosts` in `drop_book_test.cpp`, and `AMeterSaysHowLongItsFloodsWaitToBeRead` in `policing_test.cpp`.

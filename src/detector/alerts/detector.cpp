@@ -92,10 +92,10 @@ void Detector::on_rates(const RateReport& report, Time now) {
   if (std::shared_ptr<const RuleTable>* const next = next_table_.take()) {
     follow(*next, now);
   }
+  if (on_present_ && (report.present || report.coverage)) {
+    on_present_(report, *table_, now);
+  }
   if (report.present) {
-    if (on_present_) {
-      on_present_(report, *table_, now);
-    }
     return;
   }
   const Judgment& judgment = flags_.judge(report, *table_, book_.bar(), now);

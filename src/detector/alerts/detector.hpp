@@ -68,7 +68,8 @@ struct DetectorOptions {
   std::function<Time()> clock;
   /// Asked before each alert starts, which it may put off. It must be as short as `on_alert`.
   std::function<bool(const RatePeak&, Time now)> holds_back;
-  /// Gets the reports of present rates, and the rules to judge them by. It is called like `on_alert`.
+  /// Gets the reports of present rates and the rules to judge them by, and the lists, which show that a meter is
+  /// heard. It is called like `on_alert`.
   std::function<void(const RateReport&, const RuleTable&, Time now)> on_present;
 };
 

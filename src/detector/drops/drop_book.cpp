@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace tallycast::detector {
 namespace {
@@ -10,6 +11,16 @@ namespace {
 /// A case is shown for this long after its flood, unless there are more than meters can report at once.
 constexpr Duration kCaseShown = std::chrono::minutes(5);
 constexpr Duration kCaseCounted = 2 * DropTable::kLongestLife;
+/// A short pulse is over before any share has come. But what one interface gets is no more than the network does, so
+/// each also caps a window at this multiple of the limit. It leaves the shares their usual spread.
+constexpr double kCapOverLimit = 1.1;
+/// It outlasts TCP's shortest timeout, so senders that burst and then stall still get the limit.
+constexpr Duration kCapSaves = std::chrono::milliseconds(250);
+/// So many caps outlast their floods, for so long.
+constexpr std::size_t kMostIdleCaps = 1024;
+constexpr Duration kCapKept = std::chrono::seconds(30);
+/// Lists come at least every 800 ms.
+constexpr Duration kCapOutlastsMeters = std::chrono::milliseconds(900);
 
 /// A sentence, or none. The share may be null.
 std::vector<std::string> why_not_held(const DropPlan& plan, const Shares::Share* share) {
@@ -59,6 +70,7 @@ void DropBook::restate() {
 }
 
 void DropBook::take(std::uint16_t meter, const PresentRates& present, Time now) {
+  shares_.note_lag(std::min(present.at, now), present.lag);
   for (const PresentRate& rate : present.rates) {
     const auto [found, is_new] = cases_.try_emplace(rate.subject);
     Case& one = found->second;
@@ -72,9 +84,37 @@ void DropBook::take(std::uint16_t meter, const PresentRates& present, Time now) 
   }
 }
 
+void DropBook::add_rules(const Case& one, double pass, bool is_capped, DropTable& table) const {
+  const Duration window = rules_->window(rules_->rule(one.subject.subject, one.subject.target));
+  const auto most = [&](double per_s) {
+    constexpr double kAnyCount = 1e18;
+    const double count = kCapOverLimit * per_s * std::chrono::duration<double>(window).count();
+    return static_cast<std::uint64_t>(std::min(std::max(std::round(count), per_s > 0 ? 1.0 : 0.0), kAnyCount));
+  };
+  if (!one.plan || !one.plan->terms) {
+    return;
+  }
+  const Shares::Terms& terms = *one.plan->terms;
+  for (const DropRule& rule : one.plan->rules) {
+    DropRule& placed = table.rules.emplace_back(rule);
+    placed.id = one.id + (terms.is_dry ? 1 : 0);
+    placed.pass = pass;
+    placed.is_dry = terms.is_dry;
+    if (is_capped) {
+      placed.allowance = {most(terms.limit.bits_per_s / 8), most(terms.limit.packets_per_s)};
+      placed.window = window;
+      placed.savings = kCapSaves;
+    }
+  }
+}
+
 DropTable DropBook::table(Time now) {
   shares_.expire(now);
   DropTable table{.expires = now + kReadingLasts};
+  // A cap cannot tell a narrower flood from its neighbours' traffic.
+  const auto is_capped = [&](const Case& one) {
+    return one.plan && one.plan->terms && !one.plan->terms->may_be_wider && now < heard_ + kCapOutlastsMeters;
+  };
   shares_.each(now, [&](const Shares::Share& share, double pass) {
     Case& one = cases_.at(share.offered.subject);
     if (!one.plan || !one.plan->terms) {
@@ -84,15 +124,19 @@ DropTable DropBook::table(Time now) {
     one.policed = now;
     one.latest = {one.plan->prefix, one.plan->rule, share.offered.rate, share.limit, pass, is_dry};
     one.worst = pass < one.worst.pass || is_dry != one.worst.is_dry ? one.latest : one.worst;
-    for (const DropRule& rule : one.plan->rules) {
-      DropRule& placed = table.rules.emplace_back(rule);
-      placed.id = one.id + (is_dry ? 1 : 0);
-      placed.pass = pass;
-      placed.is_dry = is_dry;
-    }
+    add_rules(one, pass, is_capped(one), table);
   });
   // Those that find no room are the last.
   std::ranges::stable_sort(table.rules, {}, &DropRule::id);
+  std::vector<const Case*> idle;
+  for (const auto& [subject, one] : cases_) {
+    if (one.policed < now && now < one.policed + kCapKept && is_capped(one)) {
+      idle.push_back(&one);
+    }
+  }
+  std::ranges::sort(idle, std::greater<>(), &Case::policed);
+  idle.resize(std::min(idle.size(), kMostIdleCaps));
+  std::ranges::for_each(idle, [&](const Case* one) { add_rules(*one, 1, true, table); });
   return table;
 }
 

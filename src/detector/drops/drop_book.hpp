@@ -20,6 +20,8 @@ class DropBook {
   void set_exempt(std::set<Prefix> exempt);
   [[nodiscard]] bool has_exempt() const { return exempt_.has_value(); }
   void take(std::uint16_t meter, const PresentRates& present, Time now);
+  /// Gives the time of the last list of any meter.
+  void set_heard(Time at) { heard_ = at; }
 
   /// Make another within kTableRenewed, unless it has no rules.
   [[nodiscard]] DropTable table(Time now);
@@ -48,6 +50,7 @@ class DropBook {
 
   void restate();
   void make_plan(Case& one) const;
+  void add_rules(const Case& one, double pass, bool is_capped, DropTable& table) const;
 
   std::shared_ptr<const Configuration> configuration_;
   std::shared_ptr<const RuleTable> rules_;
@@ -56,6 +59,7 @@ class DropBook {
   Shares shares_;
   absl::flat_hash_map<Subject, Case> cases_;
   std::uint32_t last_id_ = 0;
+  Time heard_ = Time::min();
   /// What was dropped, and what a dry run would have.
   std::array<Counts, 2> totals_{};
 };

@@ -61,7 +61,9 @@ void Policing::use(std::shared_ptr<const Configuration> configuration, std::shar
 }
 
 void Policing::on_present(const RateReport& report) {
-  if (has_begun_ && report.present) {
+  if (report.coverage) {
+    heard_.store(Clock::now(), std::memory_order_relaxed);
+  } else if (has_begun_ && report.present) {
     readings_.leave(
         [this, meter = report.source, present = *report.present] { book_.take(meter, present, Clock::now()); });
     ::eventfd_write(waker_.fd(), 1);
@@ -81,6 +83,7 @@ void Policing::renew_tables(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     const Time began = Clock::now();
     readings_.run();
+    book_.set_heard(heard_.load(std::memory_order_relaxed));
     const DropTable table = book_.table(began);
     lock.unlock();
     if (std::exchange(is_policing, !table.rules.empty()) || is_policing) {

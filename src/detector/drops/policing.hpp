@@ -37,6 +37,8 @@ class Policing {
   Replica* replica_;
   Inputs* inputs_;
   std::atomic<bool> has_begun_ = false;
+  /// When a meter's list last came.
+  std::atomic<Time> heard_ = Time::min();
   Handoff readings_;
   Descriptor waker_;
   Time next_count_;

@@ -23,6 +23,10 @@ struct Headers {
   __u32 traits;
   __u16 source_port;
   __u16 destination_port;
+  /// The packet's length by its header, which may be zero, and by its frame.
+  __u32 stated_bytes;
+  __u32 framed_bytes;
+  __u32 segments;
 };
 
 union IpHeader {
@@ -49,6 +53,8 @@ class HeaderReader {
   /// False if the frame has no IP packet that is sure to count for its destination.
   [[gnu::always_inline]] bool read() {
     const __u32 version = skip_links();
+    headers_->framed_bytes = frame_.size() - at_;
+    headers_->segments = frame_.segments();
     return (version == 4 && read_ipv4()) || (version == 6 && read_ipv6());
   }
 
@@ -101,6 +107,7 @@ class HeaderReader {
     }
     const __u32 fragment = half_of(ip.halves[3]) & 0x3FFFU;
     headers_->high = long_of(ip.longs[2]);
+    headers_->stated_bytes = stated;
     headers_->traits = fragment != 0 ? kIsFragment : 0;
     at_ += header_bytes;
     read_transport(ip.bytes[9], (fragment & 0x1FFFU) == 0);
@@ -118,6 +125,7 @@ class HeaderReader {
       return false;
     }
     headers_->is_ipv6 = 1;
+    headers_->stated_bytes = sizeof ip + half_of(ip.halves[2]);
     headers_->high = long_of(ip.longs[3]);
     headers_->low = long_of(ip.longs[4]);
     __u32 next = ip.bytes[6];

@@ -23,6 +23,7 @@ inline constexpr __u32 kMostRules = 1U << 14U;
 inline constexpr __u32 kMostPorts = 1U << 15U;
 inline constexpr __u32 kMostRulesInRange = 32;
 inline constexpr __u32 kMostPortsInList = 64;
+inline constexpr __u64 kDebtOverSavings = 4;
 
 /// The flags of a record.
 inline constexpr __u16 kOfWallClock = 1;
@@ -67,6 +68,17 @@ struct Watched {
   __u8 version;
 };
 
+/// What has passed a rule in its present window.
+struct Spent {
+  /// Of CLOCK_MONOTONIC.
+  __u64 since;
+  __u64 owner;
+  __u64 bytes;
+  __u64 packets;
+  /// When the allowances will have made up for all that was offered.
+  __u64 paid_at;
+};
+
 struct Control {
   /// Nothing is dropped from this time of CLOCK_MONOTONIC on. It is zero while there are no rules.
   __u64 drops_until;
@@ -80,6 +92,8 @@ struct Control {
   /// The pool is a ring. The nth block to be given has the slot n, which then holds n + 1 above its 16 bits of number.
   alignas(64) __u64 taken;
   alignas(64) __u64 pool[kMostBlocks];
+  /// By a rule's id, and for the program alone. Two rules that meet here clear each other's window, so more passes.
+  Spent spent[kMostRules];
 };
 
 /// The addresses from this one up to the next range's have the same rules, of which the strictest is listed first.
@@ -96,9 +110,17 @@ struct PortList {
 };
 
 struct Rule {
+  /// A packet is policed if its random number, of 32 bits, is this or more.
+  __u64 threshold;
+  /// So it is once more than either of these has passed in a window. That is in nanoseconds, and zero if there is none.
+  __u64 most_bytes;
+  __u64 most_packets;
+  __u64 window;
+  /// As in DropRule, and in nanoseconds.
+  __u64 savings;
+  /// For Spent. A window begins anew when this changes.
+  __u64 owner;
   __u32 id;
-  /// A packet is policed if its random number is this or more.
-  __u32 threshold;
   /// A packet's traits must have these values in these bits.
   __u32 traits;
   __u32 traits_mask;

@@ -56,16 +56,57 @@ struct Map {
   return __u64{range.first_listed} << 32U | range.rules;
 }
 
+/// Counts the packet, and gives 1 if both the rule's window and its savings are spent. A window never has more than the
+/// replica counts, but for a packet from each CPU that meets its start.
+[[gnu::noinline]] int spend(__u32 edition, __u32 number, const Headers* headers) {
+  const Table* const table = element<Table>(&tables, edition % 2);
+  auto* const shared = element<Control>(&control, 0);
+  if (table == nullptr || shared == nullptr || headers == nullptr) {
+    return 0;
+  }
+  const Rule& rule = table->rules[opaque(number) % kMostRules];
+  Spent& spent = shared->spent[opaque(rule.id) % kMostRules];
+  const bool is_stated = headers->stated_bytes != 0 && headers->stated_bytes < headers->framed_bytes;
+  const __u64 bytes = is_stated ? headers->stated_bytes : headers->framed_bytes;
+  const __u64 packets = headers->segments != 0 ? headers->segments : 1;
+  // The clock is read last, so that another CPU's start of a window is never ahead of it.
+  const __u64 since = read_once(spent.since);
+  const __u64 now = monotonic_now();
+  const __u64 paid_at = read_once(spent.paid_at);
+  if (paid_at + rule.savings < now) {
+    spent.paid_at = now - rule.savings;
+  }
+  if (paid_at <= now + (kDebtOverSavings * rule.savings)) {
+    const __u64 by_bytes = bytes * rule.window / rule.most_bytes;
+    const __u64 by_packets = packets * rule.window / rule.most_packets;
+    __atomic_fetch_add(&spent.paid_at, by_bytes > by_packets ? by_bytes : by_packets, __ATOMIC_SEQ_CST);
+  }
+  if (now - since >= rule.window || read_once(spent.owner) != rule.owner) {
+    __atomic_exchange_n(&spent.bytes, 0, __ATOMIC_SEQ_CST);
+    __atomic_exchange_n(&spent.packets, 0, __ATOMIC_SEQ_CST);
+    spent.owner = rule.owner;
+    spent.since = now;
+  } else if (read_once(spent.bytes) > rule.most_bytes || read_once(spent.packets) > rule.most_packets) {
+    return paid_at > now ? 1 : 0;
+  }
+  __atomic_fetch_add(&spent.bytes, bytes, __ATOMIC_SEQ_CST);
+  __atomic_fetch_add(&spent.packets, packets, __ATOMIC_SEQ_CST);
+  return 0;
+}
+
 /// Gives 1 to drop the packet, 0 to pass it, and -1 if the rule at this place does not police it.
 [[gnu::noinline]] int apply_rule(__u32 edition, __u32 place, __u32 draw, const Headers* headers, __u32* id) {
   const Table* const table = element<Table>(&tables, edition % 2);
   if (table == nullptr || headers == nullptr || id == nullptr) {
     return -1;
   }
-  const Rule& rule = table->rules[opaque(table->listed[opaque(place) % kMostListed]) % kMostRules];
-  if (draw < rule.threshold || (headers->traits & rule.traits_mask) != rule.traits ||
+  const __u32 number = table->listed[opaque(place) % kMostListed];
+  const Rule& rule = table->rules[opaque(number) % kMostRules];
+  const bool is_drawn = draw >= rule.threshold;
+  if ((!is_drawn && rule.window == 0) || (headers->traits & rule.traits_mask) != rule.traits ||
       lists_port(edition, rule.source_ports.first, rule.source_ports.size, headers->source_port) == 0 ||
-      lists_port(edition, rule.destination_ports.first, rule.destination_ports.size, headers->destination_port) == 0) {
+      lists_port(edition, rule.destination_ports.first, rule.destination_ports.size, headers->destination_port) == 0 ||
+      (!is_drawn && spend(edition, number, headers) == 0)) {
     return -1;
   }
   *id = rule.id;

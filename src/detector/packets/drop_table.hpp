@@ -24,6 +24,13 @@ struct DropRule {
   double pass = 1;
   /// What it would drop is counted, and passes.
   bool is_dry = false;
+  /// Once more than this has passed the interface in one `window`, the rest of that window is dropped. Zero sets no
+  /// bound. Rules with one id share it.
+  Counts allowance;
+  Duration window{};
+  /// But it may save up unused allowances for so long, and pass that much more. Dropped packets use those up too, and
+  /// run up a debt of up to four times as long. So senders that back off get the allowance's mean, and a flood less.
+  Duration savings{};
 };
 
 /// Each table replaces the last one whole. Every packet is counted before it is dropped.

@@ -1,6 +1,7 @@
 #include "detector/packets/drop_writer.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <map>
 #include <span>
@@ -86,8 +87,20 @@ class DropWriter {
       return false;
     }
     // A chance that is no number passes all.
-    const double threshold = rule.pass < 1 ? std::min(std::ldexp(std::max(rule.pass, 0.0), 32), double{UINT32_MAX}) : 0;
-    to = {rule.id, static_cast<__u32>(threshold), 0, 0, *sources, *destinations, rule.is_dry ? 1U : 0U};
+    const auto threshold = static_cast<__u64>(std::ldexp(rule.pass < 1 ? std::max(rule.pass, 0.0) : 1, 32));
+    const auto bound = [](std::uint64_t most) -> __u64 { return most != 0 ? most : UINT64_MAX; };
+    // What a flood spent before its share was known must not be charged to that share.
+    const auto strictness = static_cast<__u64>(std::countl_zero(std::min<__u64>(threshold, UINT32_MAX)));
+    to = {.threshold = threshold,
+          .most_bytes = bound(rule.allowance.bytes),
+          .most_packets = bound(rule.allowance.packets),
+          .window = static_cast<__u64>(rule.window.count()),
+          .savings = static_cast<__u64>(rule.savings.count()),
+          .owner = strictness << 32U | rule.id,
+          .id = rule.id,
+          .source_ports = *sources,
+          .destination_ports = *destinations,
+          .is_dry = rule.is_dry ? 1U : 0U};
     const auto demand = [&to](bool is_given, __u32 mask, __u32 value) {
       to.traits_mask |= is_given ? mask : 0;
       to.traits |= is_given ? value : 0;
@@ -98,8 +111,6 @@ class DropWriter {
     demand(match.fragment.has_value(), kIsFragment, match.fragment == true ? kIsFragment : 0);
     demand(match.tcp_flags.has_value(), kShowsTcpFlags | __u32{TrafficMatch::kFlagsCompared} << kTcpFlagsShift,
            kShowsTcpFlags | __u32{match.tcp_flags.value_or(0)} << kTcpFlagsShift);
-    // No packet has a trait outside the mask.
-    to.traits |= rule.pass < 1 ? 0 : ~__u32{0};
     return true;
   }
 

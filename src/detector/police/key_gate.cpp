@@ -19,6 +19,9 @@ KeyGate::KeyGate(const std::vector<GroupRule>& sums) : slots_(kMaxKeys + sums.si
 }
 
 void KeyGate::take(const RateReport& report, const RuleTable& rules, Time now) {
+  if (!report.present) {
+    return;
+  }
   const auto find = [&](const PresentRate& one) { return terms_of(one, rules); };
   if (const std::pair current(rules.general(), rules.plan().digest()); std::exchange(rules_, current) != current) {
     shares_.restate(find);
@@ -27,7 +30,8 @@ void KeyGate::take(const RateReport& report, const RuleTable& rules, Time now) {
     next_expiry_ = now + kReadingLasts;
     shares_.expire(now);
   }
-  for (const PresentRate& one : report.present ? report.present->rates : std::span<const PresentRate>{}) {
+  shares_.note_lag(std::min(report.present->at, now), report.present->lag);
+  for (const PresentRate& one : report.present->rates) {
     const Shares::Share* const share = shares_.take(report.source, std::min(report.present->at, now), one, find);
     const std::size_t slot =
         key_of(one.subject) ? raw(one.subject) : kMaxKeys + rules.plan().group_of(one.subject).value_or(0);

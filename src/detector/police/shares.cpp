@@ -39,6 +39,24 @@ double pass_of(const Rate& rate, const Rate& limit) {
 
 }  // namespace
 
+void Shares::note_lag(Time at, Duration lag) {
+  std::erase_if(unread_since_, [at](const auto& one) { return one.second < at - kMeterOverdue; });
+  if (lag > Duration{}) {
+    unread_since_[at - lag] = at;
+  }
+}
+
+void Shares::renew(Reading& reading, Time at, const Rate& rate) const {
+  const Rate least = lowest(reading.least, rate);
+  if (at >= reading.at + kReadingLasts) {
+    reading = {reading.meter, at, rate};
+  } else if (unread_since_.empty() || unread_since_.begin()->first > reading.since - kSameBins) {
+    reading = {reading.meter, at, rate, least};
+  } else {
+    reading = {reading.meter, at, rate, lowest(reading.confirmed, rate), least, reading.since};
+  }
+}
+
 const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms terms_of) {
   auto found = entries_.find(present.subject);
   if (found == entries_.end() || found->second.is_retired) {
@@ -60,7 +78,7 @@ const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRat
   if (last == entry.readings.end()) {
     entry.readings.push_back({meter, at, present.rate});
   } else if (at > last->at + kSameBins) {
-    *last = {meter, at, present.rate, at < last->at + kReadingLasts ? last->rate : Rate{}};
+    renew(*last, at, present.rate);
   }
   judge(entry);
   return &entry.share;
@@ -73,7 +91,7 @@ void Shares::judge(Entry& entry) {
   for (const Reading& reading : entry.readings) {
     if (reading.at >= at - kMeterOverdue) {
       offered = highest(offered, reading.rate);
-      confirmed = highest(confirmed, lowest(reading.rate, reading.before));
+      confirmed = highest(confirmed, reading.confirmed);
     }
   }
   Share& share = entry.share;
@@ -89,7 +107,7 @@ void Shares::judge(Entry& entry) {
   entry.excess_until = entry.last_excess + (pass < 1 ? kExcessOutlasts : kExcessKept);
   share.offered.rate = offered;
   share.limit = entry.terms.limit;
-  // The narrower ones' readings of the same bins may still be on their way, so a rise must be read twice.
+  // The narrower ones' readings of the same bins may be on their way, or yet to be made. So a rise must be confirmed.
   share.pass = entry.terms.may_be_wider ? pass_of(remainder(entry, confirmed, kExcessMargin, at), share.limit) : pass;
   share.is_loose = share_of(remainder(entry, confirmed, 1, at), share.limit) * share.pass > kLooselyHeld;
   share.until = at + kReadingLasts;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -49,6 +50,8 @@ class Shares {
     Time until;
   };
 
+  /// Takes PresentRates::lag, before the readings that came with it.
+  void note_lag(Time at, Duration lag);
   /// Takes one of a meter's readings, in any order. Null if the subject is not policed. Otherwise valid until the next
   /// change.
   const Share* take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms terms_of);
@@ -74,7 +77,11 @@ class Shares {
     std::uint16_t meter = 0;
     Time at;
     Rate rate;
-    Rate before;
+    /// It has had so much throughout a time in which all narrower subjects were read.
+    Rate confirmed;
+    /// The same for the time that is under way.
+    Rate least = rate;
+    Time since = at;
   };
   struct Entry {
     Share share;
@@ -94,6 +101,7 @@ class Shares {
   };
 
   void link(Subject subject, const Terms& terms, bool is_linked);
+  void renew(Reading& reading, Time at, const Rate& rate) const;
   void judge(Entry& entry);
   /// What is left of a subject's rate once the narrower limits have dropped their excess.
   [[nodiscard]] Rate remainder(const Entry& outer, const Rate& offered, double margin, Time at) const;
@@ -101,6 +109,8 @@ class Shares {
   absl::flat_hash_map<Subject, Entry> entries_;
   /// For each subject, those that name it as wider.
   absl::flat_hash_map<Subject, absl::flat_hash_set<Subject>> narrower_;
+  /// Times since which a meter had not read all of its subjects, each with when it last said so.
+  std::map<Time, Time> unread_since_;
 };
 
 }  // namespace tallycast::detector

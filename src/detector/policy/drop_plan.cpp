@@ -116,7 +116,13 @@ std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner&
       policy.targets.target_of(*rule, prefix, *tracked) != prefix) {
     return std::nullopt;
   }
-  Shares::Terms terms{.limit = rule->rule.limit, .may_be_wider = policy.targets.policing() > 1};
+  const auto is_narrower = [rule](const TargetPolicy* other) {
+    return other->rule.polices && order_of(other) < order_of(rule) && includes_kind(rule->match, other->match);
+  };
+  const bool shows_all = rule->is_for_hosts && !policy.targets.has_hosts_inside(prefix);
+  Shares::Terms terms{
+      .limit = rule->rule.limit,
+      .may_be_wider = shows_all ? std::ranges::any_of(limits, is_narrower) : policy.targets.policing() > 1};
   std::ranges::sort(limits, {}, order_of);
   for (const TargetPolicy* const other : limits) {
     const Prefix around = policy.targets.target_of(*other, prefix, *tracked);

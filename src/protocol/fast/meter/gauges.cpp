@@ -9,6 +9,8 @@ namespace {
 /// These bound a turn's work, and what every replica is sent. With all gauges in use, each is read every 160 ms.
 constexpr std::size_t kGaugesInTurn = 512;
 constexpr std::size_t kReadingsInTurn = 128;
+/// In bins. It is over two rounds of all gauges, so only a step of the clock makes more.
+constexpr std::int64_t kMostBinsUnread = 80;
 /// In bins: a reading is of the limit's window, within these bounds.
 constexpr std::int64_t kShortestReading = 2;
 constexpr std::int64_t kLongestReading = 10;
@@ -117,6 +119,7 @@ void Gauges::read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, Present
   for (std::size_t left = std::min(gauges_.size(), kGaugesInTurn >> sector_bits_); left > 0 && out.rates.size() < most;
        --left, gauges_.pop_front()) {
     Gauge gauge = gauges_.front();
+    gauge.last_read = turn.end_bin;
     const auto [subject, limit, is_over] = find(gauge.key);
     gauge.last_over = is_over || gauge.times > 1 || gauge.last_over == 0 ? turn.end_bin : gauge.last_over;
     if (limit == nullptr || std::abs(turn.end_bin - gauge.last_over) > kGaugeLingers) {
@@ -139,6 +142,10 @@ void Gauges::read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, Present
       out.rates.push_back({subject, rate});
     }
     gauges_.push_back(gauge);
+  }
+  for (Gauge& gauge : gauges_) {
+    gauge.last_read = gauge.last_read == 0 ? turn.end_bin - 1 : gauge.last_read;
+    out.lag = std::max<Duration>(out.lag, kBin * std::min(turn.end_bin - gauge.last_read, kMostBinsUnread));
   }
 }
 

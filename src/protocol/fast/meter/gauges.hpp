@@ -43,7 +43,7 @@ class Gauges {
   /// Gives the key a gauge, if it has none and there is room.
   void open(Key key);
   [[nodiscard]] bool is_idle() const { return gauges_.empty(); }
-  /// Appends the readings that are due.
+  /// Appends the readings that are due, and states how far it is behind with the others.
   void read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, PresentRates& out);
 
  private:
@@ -53,7 +53,8 @@ class Gauges {
     double times = 1;
     /// That was a change.
     bool is_unconfirmed = false;
-    /// These two are bins. A new gauge has neither.
+    /// These three are bins. A new gauge has none.
+    std::int64_t last_read = 0;
     std::int64_t due = 0;
     std::int64_t last_over = 0;
   };

@@ -319,6 +319,7 @@ void head_fields(auto& io, auto& report) {
   });
   optional_field(io, report.present, [&](auto& present) {
     io.time(present.at);
+    io.span(present.lag);
     for (auto& one : io.list(present.rates, kPresentInPart)) {
       io.subject(one.subject);
       if (one.subject >= kFirstTarget) {
@@ -425,7 +426,7 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
   for (auto rest = report.present ? std::span(report.present->rates) : std::span<const PresentRate>{}; !rest.empty();) {
     const auto some = rest.first(std::min(rest.size(), kPresentInPart));
     RateReport part = head;
-    part.present = {report.present->at, {some.begin(), some.end()}};
+    part.present = {report.present->at, {some.begin(), some.end()}, false, report.present->lag};
     parts.push_back(encode_head(part));
     rest = rest.subspan(some.size());
   }

@@ -83,6 +83,7 @@ class Policed {
   /// Of each copy of a report.
   double loss = 0;
   std::size_t readings = 0;
+  Duration longest_lag{};
 
  private:
   /// By step.
@@ -133,6 +134,7 @@ class Policed {
     for (const Buffer& part : rates::encode(report, made)) {
       RateReport got = rates::decode(part, made).value_or(RateReport{});
       got.source = meter;
+      longest_lag = std::max(longest_lag, got.present.value_or(PresentRates{}).lag);
       for (KeyGate& gate : gates_) {
         for (int copy = 0; copy < (report.present->is_news ? 2 : 1); ++copy) {
           if (!std::bernoulli_distribution(loss)(random)) {
@@ -311,6 +313,17 @@ TEST_P(Policing, PulsesThatGoRoundTheKeysCostTheOthersInTheirSumNothing) {
   }
   world.run(9 * period);
   EXPECT_EQ(world.dropped(kNextDoor, 0ms, 9 * period), 0);
+}
+
+TEST(PolicingACarpet, AMeterSaysHowLongItsFloodsWaitToBeRead) {
+  for (const auto& [floods, lag] : {std::pair(128U, 0ms), {129U, 5ms}, {384U, 10ms}}) {
+    Policed world(floods);
+    for (const Key key : keys_from(0, floods)) {
+      world.sources[key] = evenly(50);
+    }
+    world.run(60ms);
+    EXPECT_EQ(world.longest_lag, lag) << floods;
+  }
 }
 
 TEST_P(Policing, HoldsACarpetToItsSumsLimitWithin50Ms) {

@@ -87,6 +87,63 @@ TEST_F(DropBookTest, DropsOnlyWhatTheLimitCounts) {
   EXPECT_THAT(book.table(now).rules, IsEmpty());
 }
 
+TEST_F(DropBookTest, CapsEachWindowForAWhileAfterAFloodButOnlyWhileAMeterIsHeard) {
+  use(policed_group("host_pps = 1000\nhost_mbps = 8\nwindow_ms = 100\nresponse = 'police'"));
+  const auto rules_after = [&](Duration pause) {
+    book.set_heard(now += pause);
+    return book.table(now).rules;
+  };
+  read({target("10.0.0.1", 10'000)});
+  EXPECT_EQ(rules_after(0s).at(0).allowance, (Counts{110'000, 110}));
+  const std::vector<DropRule> idle = rules_after(29s);
+  ASSERT_EQ(idle.size(), 1);
+  EXPECT_EQ(std::tuple(idle[0].to, idle[0].pass, idle[0].allowance.packets, idle[0].window),
+            std::tuple(Prefix::parse("10.0.0.1"), 1.0, std::uint64_t{110}, Duration(100ms)));
+  EXPECT_EQ(book.report(now).active, 0);
+  EXPECT_THAT(book.table(now += 900ms).rules, IsEmpty());
+  EXPECT_EQ(rules_after(0s).size(), 1);
+  book.set_exempt({Prefix::parse("10.0.0.1")});
+  EXPECT_THAT(rules_after(0s), IsEmpty());
+  book.set_exempt({});
+  EXPECT_THAT(rules_after(1s), IsEmpty());
+}
+
+TEST_F(DropBookTest, CapsNoLimitThatMayHoldANarrowerFlood) {
+  use(policed_group("host_pps = 1000\npps = 3000\nsum_pps = 5000\nresponse = 'police'\non_sum = 'police'") +
+      "[[group]]\nname = 'one'\nprefixes = ['10.0.0.7']\n[[group.limit]]\nmatch = {protocol = 'udp'}\nhost_pps = 500");
+  read({sum(900'000), prefix("10.0.0.0/23", 90'000), target("10.0.0.1", 2000), target("10.0.0.7", 9000),
+        target("10.0.0.7", 1000, "udp")});
+  book.set_heard(now);
+  EXPECT_EQ(book.table(now).rules.size(), 5);
+  book.set_heard(now += 1s);
+  std::vector<std::uint64_t> caps;
+  for (const DropRule& rule : book.table(now).rules) {
+    caps.push_back(rule.allowance.packets);
+  }
+  EXPECT_THAT(caps, testing::UnorderedElementsAre(11, 22));
+}
+
+TEST_F(DropBookTest, APrefixWaitsUntilAMeterHasReadAllOfItsFloodedHosts) {
+  use(policed_group("host_pps = 50\npps = 35000\nresponse = 'police'"));
+  const auto turn = [&](int nth, double prefix_packets) {
+    now += 5ms;
+    book.take(0, {now, {prefix("10.0.2.0/23", prefix_packets)}}, now);
+    PresentRates hosts{.at = now, .lag = 5ms * std::min(nth + 1, 3)};
+    for (int host = nth % 4 * 100; hosts.rates.size() < 100; ++host) {
+      hosts.rates.push_back(target(fmt::format("10.0.{}.{}", 2 + (host / 256), host % 256).c_str(), 375));
+    }
+    book.take(0, hosts, now);
+    return pass("10.0.3.255");
+  };
+  int nth = 0;
+  for (; nth < 40; ++nth) {
+    ASSERT_EQ(turn(nth, 153'000), 1) << nth;
+  }
+  while (turn(nth, 1'000'000) > 0.05) {
+    ASSERT_LT(++nth, 60) << "a flood on the prefix itself is still policed";
+  }
+}
+
 TEST_F(DropBookTest, ServesAKindThenItsHostThenItsPrefixThenItsSum) {
   use(
       policed_group("host_pps = 1000\npps = 3000\nsum_pps = 5000\nresponse = 'police'\non_sum = 'police'\n"

@@ -282,6 +282,47 @@ TEST_P(KernelProgram, DropsNothingOnceItsTableIsEmptyOrTwoSecondsOld) {
   take(*buffers, 1, [](const Tap::Arrival& arrival) { EXPECT_EQ(arrival.rule, std::nullopt); });
 }
 
+TEST_P(KernelProgram, DropsOnlyOnceMoreThanItsAllowanceHasPassedInAWindow) {
+  const auto capped = [](std::uint32_t id, const char* to, Counts allowance) {
+    return DropRule{.id = id, .to = Prefix::parse(to), .allowance = allowance, .window = std::chrono::hours(1)};
+  };
+  DropTable table{.rules = {capped(1, "192.0.2.1", {0, 5}), capped(2, "192.0.2.2", {1000, 0}),
+                            capped(3, "2001:db8::7", {600, 50})}};
+  // A pause makes verdict_on() send a frame again, which spends the allowance sooner.
+  const auto expect_passes = [&](const Buffer& frame, int frames) {
+    const Time start = Clock::now();
+    int passes = 0;
+    while (passes <= frames && !verdict_on(frame, table)) {
+      ++passes;
+    }
+    EXPECT_TRUE(passes == frames || (passes < frames && Clock::now() - start > DropTable::kLongestLife)) << passes;
+  };
+  expect_passes(ipv4_frame("192.0.2.1", 100), 6);
+  expect_passes(join({ipv4_frame("192.0.2.2", 100), Buffer(900)}), 11);
+  expect_passes(frame_to("2001:db8::7"), 11);
+  EXPECT_EQ(verdict_on(ipv4_frame("192.0.2.3", 100), table), std::nullopt);
+
+  table.rules[0].window = Duration(1);
+  for (int nth = 0; nth < 20; ++nth) {
+    EXPECT_EQ(verdict_on(ipv4_frame("192.0.2.1", 100), table), std::nullopt);
+  }
+  table.rules[1].id += DropTable::kMostRules;
+  expect_passes(ipv4_frame("192.0.2.2", 100), 11);
+}
+
+TEST_P(KernelProgram, DropsNothingUntilItsSavingsAreSpentToo) {
+  using std::chrono::seconds;
+  DropTable table{
+      .rules = {
+          {.id = 1, .to = Prefix::parse("::/0"), .allowance = {0, 5}, .window = seconds(1), .savings = seconds(4)}}};
+  const Time start = Clock::now();
+  int passes = 0;
+  while (!verdict_on(frame_to("2001:db8::7"), table)) {
+    ASSERT_LE(++passes, 30 + (10 * ((Clock::now() - start) / seconds(1))));
+  }
+  EXPECT_TRUE(passes >= 20 || Clock::now() - start > DropTable::kLongestLife) << passes;
+}
+
 TEST_P(KernelProgram, FindsEachOfTheMostRules) {
   DropTable table;
   for (std::uint32_t id = 0; id < DropTable::kMostRules; ++id) {
