@@ -7,6 +7,7 @@ Each is NAME[:SECONDS[:CORES]], for a file in scenarios/.
 """
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -24,6 +25,7 @@ SHOWN = {
     "flag_in_region_p99_ms": ("region", 1),
     "fresh_share": ("fresh", 1),
     "read_p99_ms": ("read", 1),
+    "apply_p99_ms": ("apply", 1),
     "ack_p99_ms": ("ack", 1),
     "own_age_p99_ms": ("own", 1),
     "drain_ms": ("drain", 1),
@@ -31,6 +33,7 @@ SHOWN = {
     "catch_up_ms": ("catch", 1),
     "saved_entries_per_s": ("Msaved", 1e6),
     "deliveries_per_s": ("Mdeliv", 1e6),
+    "repair_ratio": ("repair", 1),
     "replica_mib": ("MiB", 1),
     "total_cores": ("cores", 1),
     "wrong_totals": ("WRONG", 1),
@@ -40,16 +43,29 @@ SHOWN = {
 }
 
 
+def stolen_s() -> float:
+    """How long this virtual machine's cores have waited for its host."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def gist(problem: str) -> str:
+    """An expectation's name without its unit, or the start of any other problem."""
+    name = problem.split()[0]
+    return name.removesuffix("_ms") if "_" in name else repr(problem[:50])
+
+
 def summary(program: str, name: str, seconds: str = "", cores: str = "") -> str:
     """Figures that are zero are left out."""
     command = [program, "bench", str(SCENARIOS / f"{name}.toml"), "--json", *(["--seconds", seconds] * bool(seconds))]
     pinned = ["taskset", "-c", f"0-{int(cores) - 1}"] if cores else []
+    stolen_before = stolen_s()
     result = subprocess.run([*pinned, *command], capture_output=True, text=True)
     if not result.stdout:
         return f"{name} did not run: {result.stderr[-100:].strip()}"
     report = json.loads(result.stdout)
     figures = [f"{label}={report[key] / unit:.4g}" for key, (label, unit) in SHOWN.items() if report.get(key)]
-    return " ".join([name, "met" if report["passed"] else "MISSED", *figures])
+    verdict = "met" if report["passed"] else f"MISSED({','.join(map(gist, report['problems'][:8]))})"
+    return " ".join([name, *figures, f"stolen={stolen_s() - stolen_before:.0f}", verdict])
 
 
 if __name__ == "__main__":
