@@ -65,7 +65,8 @@ def summary(program: str, name: str, seconds: str = "", cores: str = "") -> str:
     report = json.loads(result.stdout)
     figures = [f"{label}={report[key] / unit:.4g}" for key, (label, unit) in SHOWN.items() if report.get(key)]
     verdict = "met" if report["passed"] else f"MISSED({','.join(map(gist, report['problems'][:8]))})"
-    return " ".join([name, *figures, f"stolen={stolen_s() - stolen_before:.0f}", verdict])
+    false_answers = [line for line in report.get("details", []) if line.startswith("false answer")]
+    return " ".join([name, *figures, f"stolen={stolen_s() - stolen_before:.0f}", verdict, *false_answers[:2]])
 
 
 if __name__ == "__main__":
