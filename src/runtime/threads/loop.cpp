@@ -259,7 +259,8 @@ bool Loop::take_what_was_passed() {
   const std::size_t passed = fast_->passed().size();
   const std::size_t taken = fast_->publishes() ? std::min(passed, kMostTrainsInTurn) : passed;
   take_passed(taken);
-  return fast_->publishes() && (taken < passed || (fast_->passed().size() > 0 && Clock::now() - began > kMostGivingWay));
+  return fast_->publishes() &&
+         (taken < passed || (fast_->passed().size() > 0 && Clock::now() - began > kMostGivingWay));
 }
 
 bool Loop::receive() {
