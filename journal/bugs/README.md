@@ -987,7 +987,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6604 | [Under a long window, splitting off a busy part flags the rest](6604-split-prefix-is-flagged.md) | fixed |
 | 6605 | [A prefix that leaves with its allowed host is flagged](6605-leaving-allowed-is-flagged.md) | fixed |
 | 6606 | [With Flowspec, published counts over a host's limit ban nobody](6606-published-flowspec-host-not-banned.md) | fixed |
-| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | open |
+| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | fixed |
 | 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | open |
 | 6703 | [A host's proof can rest on traffic from its exemption](6703-host-proof-reaches-into-exemption.md) | fixed |
 | 6704 | [A ban outlasts its linger under flow records, or after an actor's death](6704-ban-outlasts-short-linger.md) | fixed |
@@ -1104,7 +1104,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 9703 | [Short sampled pulses have a peak that is a fifth too low](9703-sampled-pulses-have-low-peak.md) | fixed |
 | 9704 | [Thousands of floods on starved cores have extra records](9704-crowd-of-floods-has-extra-records.md) | fixed |
 | 10001 | [Kestrel's whole load on a map fills the machine](10001-a-map-fills-the-machine.md) | partly fixed |
-| 10002 | [Lists are slow on the small side of a cut](10002-slow-lists-beyond-a-cut.md) | open |
+| 10002 | [Lists are slow on the small side of a cut](10002-slow-lists-beyond-a-cut.md) | fixed |
 | 10201 | [An owner and its standby can both flag a router](10201-standby-and-owner-both-flag.md) | fixed |
 | 10202 | [Renaming a router, or closing its listener, loses the records that wait for a template](10202-renaming-loses-waiting-records.md) | fixed |
 | 10301 | [A router's rate doubles when two halves of the fast lane rejoin](10301-rate-doubles-when-halves-rejoin.md) | fixed |
@@ -1128,12 +1128,19 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 12201 | [A node on a full host showed no weakness in time](12201-starved-node-shows-no-weakness.md) | open |
 | 12202 | [A replica that was cut off was called stalled](12202-cut-off-replica-called-stalled.md) | open |
 | 12401 | [Kestrel's ordinary load is reported as weakened](12401-healthy-load-reported-as-weakened.md) | fixed |
-| 12801 | [Short pulses that are rare or irregular pass policing](12801-irregular-pulses-pass-policing.md) | open |
+| 12801 | [Short pulses that are rare or irregular pass policing](12801-irregular-pulses-pass-policing.md) | fixed |
 | 12901 | [A second kind of flood passes policing whole](12901-second-kind-of-flood-passes.md) | fixed |
 | 12902 | [A subject's drops include those of its dry run](12902-dry-run-counts-as-dropped.md) | fixed |
 | 12903 | [Status warns of an XDP program that is gone](12903-warns-of-xdp-program-that-is-gone.md) | fixed |
 | 12904 | [A replica polices the cluster's own datagrams](12904-replica-polices-own-datagrams.md) | fixed |
-| 12905 | [The start of a wide carpet costs a neighbour a few packets](12905-carpet-start-costs-neighbour.md) | open |
+| 12905 | [The start of a wide carpet costs a neighbour a few packets](12905-carpet-start-costs-neighbour.md) | fixed |
 | 12906 | [One rule that cannot fit keeps all later rules out](12906-large-rule-evicts-others.md) | fixed |
 | 12907 | [A dry run bans its victim](12907-dry-run-bans.md) | fixed |
 | 12908 | [A dry run's own limits drop inside a policing group](12908-dry-group-limits-drop.md) | fixed |
+| 14001 | [A replica that had just become ready refused a publish](14001-ready-replica-refuses-a-publish.md) | fixed |
+| 14401 | [A ban ends during its flood if its router's new owner dies just after a move](14401-ban-lapses-when-new-owner-dies.md) | partly fixed |
+| 14402 | [An apply during an owner's clean stop loses seven seconds of its routers](14402-apply-spoils-a-clean-stop.md) | fixed |
+| 14403 | [A flood gets a second record if its ingress restarts before every actor has its samples](14403-restarted-ingress-doubles-a-record.md) | fixed |
+| 14404 | [An accepted loss does not take if the witnesses' clock is not past the founding](14404-accepted-loss-rests-on-the-clock.md) | fixed |
+| 14501 | [What a router sends only to another replica than its owner is missed, with no report](14501-part-of-a-router-at-another-replica.md) | open |
+| 14502 | [A standby does not get a router that sends nothing during its owner's stop](14502-standby-misses-a-quiet-router.md) | fixed |
