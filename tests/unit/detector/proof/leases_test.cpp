@@ -144,7 +144,7 @@ TEST_F(Leased, ABanWaitsForTheNewOwnerOfItsFloodsRouter) {
   run(20s);
   EXPECT_THAT(announced(0), IsEmpty());
   // The move is over, so a flood through the old owner is that one's alone.
-  run(10min);
+  run(601s);
   flood({.victim = victim(8), .ingress = 1});
   unheard = {2};
   expect_end_after(5s, 0);
