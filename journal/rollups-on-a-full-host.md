@@ -36,7 +36,7 @@ In a healthy `kestrel`, with its replicas dealt between two builds, the early fo
 
 ## Not done
 
-**A deeper overload still spirals.** A later run with all three changes, of 7 s, shared the machine with a sampler that ran in real time throughout. Ticks were up to 124 ms late, own totals 7.2 s old, and convergence took 6.9 s. Totals were exact. It was not traced.
+**A deeper overload still spirals.** A later run with all three changes, of 7 s, shared the machine with a sampler that ran in real time throughout. Ticks were up to 124 ms late, own totals 7.2 s old, and convergence took 6.9 s. Totals were exact. It was [traced later](when-cores-are-taken.md#replicas-that-stay-behind).
 Earlier traces also showed that a dead switch's lost pages raise everyone's spares to 9% for 3 s, and that replicas ask again and again for a small rollup that a takeover has abandoned.
 
 The age still misses its 2 s on a full machine. Two rollups take 1,530 ms, of which making them takes 160. The proof and the way add 400 to 600.

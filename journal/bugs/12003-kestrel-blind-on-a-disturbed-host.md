@@ -1,6 +1,6 @@
 # 12003. Kestrel's load on a badly disturbed host missed every flood, most of them unreported
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -12,8 +12,13 @@ All 245 floods of 20 s were missed, and for 176 some replica showed no weakness 
 
 ## Cause
 
-It was not traced, since only the run's summary was kept. The silence may be [12201](12201-starved-node-shows-no-weakness.md).
+A [small copy](../when-cores-are-taken.md) shows the same once four fifths of its cores are taken. The busiest replicas' ticks then last for seconds, and one replica that misses a flood makes it a miss. That run itself cannot be traced.
+The replicas did not call themselves healthy. The benchmark left out a weakness that a replica was still showing, and some replicas had no core to answer with.
+
+## Fix
+
+The benchmark now records all that a scrape would see. Such a host still misses floods, and a node that gets no core says nothing ([12201](12201-starved-node-shows-no-weakness.md)).
 
 ## Test
 
-None. Try `kestrel` while another program takes whole cores away in real time for tens of milliseconds.
+None. Run `kestrel` while another program takes whole cores away in real time for tens of milliseconds.

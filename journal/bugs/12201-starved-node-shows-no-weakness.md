@@ -21,6 +21,7 @@ The monitor runs at nice -19, and it and the threads that answer HTTP ask for sl
 A thread in real time could have told the benchmark of each stall in time, but no user, so there is none.
 
 What is left: where ordinary threads run only once a second, 2 s cannot be assured. With only the priorities changed, a carpet on `world` left 1 of 6 misses unreported.
+The counts above were also too high, because the benchmark [left out reports that were still being shown](../when-cores-are-taken.md#blindness). Without that error, three runs that had a fifth of their cores left 7 of 324 misses unreported, where a node answered nothing for 3 s.
 
 ## Test
 
