@@ -1,6 +1,6 @@
 # 12801. Short pulses that are rare or irregular pass policing
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 

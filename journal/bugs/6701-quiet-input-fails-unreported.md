@@ -1,6 +1,6 @@
 # 6701. A quiet input's failure is reported after more than 2 s
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 

@@ -20,7 +20,9 @@ std::uint16_t group_of(const Layout& layout, Topic topic) {
 
 Slots::Slots(Context& context)
     : registers(context.cluster.tuning.registers), context_(&context), writes_(kWritesPerSecond, kWriteBurst) {
-  table.reserve(std::min(registers.size(), context.layout.topics() + kOwnTopicCount));
+  const std::size_t most = std::min(registers.size(), context.layout.topics() + kOwnTopicCount);
+  table.reserve(most);
+  slots_.reserve(most);
   for (const Topic topic : kPinnedTopics) {
     install(topic, slots_.size());
   }
