@@ -131,6 +131,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [cold-pages](cold-pages.md) | The program's code and its real-time heap lie in huge pages. |
 | [fresh-memory](fresh-memory.md) | Page faults were a carpet's largest cost, so its reports wait as frames. |
 | [rollups-on-a-full-host](rollups-on-a-full-host.md) | A replica folds rollups in place of growing, and one that has stood still takes a whole one. |
+| [when-cores-are-taken](when-cores-are-taken.md) | A host that loses most of its cores misses floods for lack of capacity, and a slow replica now completes its rollups. |
 | [replica-leads](replica-leads.md) | What else was tried to make a replica's tick cheaper. |
 | [library-calls](library-calls.md) | A lone publish leaves at once, and a long read waits for a rollup. |
 | [capture-in-the-kernel](capture-in-the-kernel.md) | One program records frames and drops them, at tc's hook by default. |
@@ -197,6 +198,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [shared-library](shared-library.md) | C gets stamps and names, and a shared library that leaves `-ltallycast` as it was. |
 | [safe-guest](safe-guest.md) | The library takes no signals and fails cleanly after a fork. Clocks, captures and routes are trusted only on evidence. |
 | [ci-rounds](ci-rounds.md) | Folders are compiled as one, and work that only computes gets the cores that the clusters leave idle. |
+| [layout](layout.md) | The detector has one namespace, and each of its layers a folder. The goal for its size was missed. |
 | [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
 | [followed-variables](followed-variables.md) | Every replica follows the list of variables. |
 | [versioned-prefix-changes](versioned-prefix-changes.md) | A change of prefixes names the version that its command saw. |
@@ -260,6 +262,10 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [changed-tests-0.12.0](runs/changed-tests-0.12.0.md) | The tests that changed in 0.12.0, and who checked them. |
 | [outside-check-0.12.0](runs/outside-check-0.12.0.md), [outside-check-policing](runs/outside-check-policing.md) | Records of requests under faults, and attempts to make policing drop harmless traffic. |
 | [figures-0.12.0](runs/figures-0.12.0.md) | The timed runs of 0.12.0, beside 0.9.2. |
+| [figures-0.13.0](runs/figures-0.13.0.md) | The timed runs of 0.13.0, beside 0.9.2, and each target with what was measured. |
+| [outside-check-0.13.0](runs/outside-check-0.13.0.md) | Records under faults, attempts to break routers and bans, and a review of the changed tests. |
+| [release-checks-0.13.0](runs/release-checks-0.13.0.md) | Upgrades from earlier releases, packages, old scripts, seeds and a soak. |
+| [stranger-0.13.0](runs/stranger-0.13.0.md) | A model that had not seen the project followed the manual from a fresh clone. |
 | [changed-tests-0.9.2](runs/changed-tests-0.9.2.md) | The tests that became looser in 0.9.2, and the leads that are left. |
 | [figures-0.2.0](runs/figures-0.2.0.md) | The design in which every replica took every update. |
 | [figures-0.3.0](runs/figures-0.3.0.md) | The design in which flags waited on the stream of updates, on one machine. |
