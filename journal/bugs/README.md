@@ -987,7 +987,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6604 | [Under a long window, splitting off a busy part flags the rest](6604-split-prefix-is-flagged.md) | fixed |
 | 6605 | [A prefix that leaves with its allowed host is flagged](6605-leaving-allowed-is-flagged.md) | fixed |
 | 6606 | [With Flowspec, published counts over a host's limit ban nobody](6606-published-flowspec-host-not-banned.md) | fixed |
-| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | fixed |
+| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | partly fixed |
 | 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | open |
 | 6703 | [A host's proof can rest on traffic from its exemption](6703-host-proof-reaches-into-exemption.md) | fixed |
 | 6704 | [A ban outlasts its linger under flow records, or after an actor's death](6704-ban-outlasts-short-linger.md) | fixed |
@@ -1121,14 +1121,14 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 11102 | [The simulator called the busiest key innocent](11102-a-popular-key-was-called-innocent.md) | fixed |
 | 12001 | [A flood that the old rules spared is banned as new rules arrive](12001-proof-crosses-a-change-of-rules.md) | fixed |
 | 12002 | [With regions, a time server that is not beside a host hides its floods](12002-far-time-server-blinds-regions.md) | fixed |
-| 12003 | [Kestrel's load on a badly disturbed host missed every flood, most of them unreported](12003-kestrel-blind-on-a-disturbed-host.md) | open |
+| 12003 | [Kestrel's load on a badly disturbed host missed every flood, most of them unreported](12003-kestrel-blind-on-a-disturbed-host.md) | partly fixed |
 | 12101 | [A short stall could cost a replica its real time, and then floods](12101-stall-costs-real-time.md) | fixed |
 | 12102 | [A far witness with an empty disk took two snapshots, and 5 to 6 s](12102-empty-far-witness-needs-two-snapshots.md) | fixed |
 | 12103 | [On a full host, own totals converge seconds after the load has ended](12103-starved-replicas-stay-behind.md) | partly fixed |
 | 12201 | [A node on a full host showed no weakness in time](12201-starved-node-shows-no-weakness.md) | open |
 | 12202 | [A replica that was cut off was called stalled](12202-cut-off-replica-called-stalled.md) | open |
 | 12401 | [Kestrel's ordinary load is reported as weakened](12401-healthy-load-reported-as-weakened.md) | fixed |
-| 12801 | [Short pulses that are rare or irregular pass policing](12801-irregular-pulses-pass-policing.md) | fixed |
+| 12801 | [Short pulses that are rare or irregular pass policing](12801-irregular-pulses-pass-policing.md) | partly fixed |
 | 12901 | [A second kind of flood passes policing whole](12901-second-kind-of-flood-passes.md) | fixed |
 | 12902 | [A subject's drops include those of its dry run](12902-dry-run-counts-as-dropped.md) | fixed |
 | 12903 | [Status warns of an XDP program that is gone](12903-warns-of-xdp-program-that-is-gone.md) | fixed |
@@ -1138,9 +1138,13 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 12907 | [A dry run bans its victim](12907-dry-run-bans.md) | fixed |
 | 12908 | [A dry run's own limits drop inside a policing group](12908-dry-group-limits-drop.md) | fixed |
 | 14001 | [A replica that had just become ready refused a publish](14001-ready-replica-refuses-a-publish.md) | fixed |
+| 14002 | [A switch's thread freed a block of the C library's heap](14002-switch-frees-its-first-slots.md) | fixed |
+| 14003 | [Some messages mislead a newcomer](14003-misleading-messages.md) | open |
 | 14401 | [A ban ends during its flood if its router's new owner dies just after a move](14401-ban-lapses-when-new-owner-dies.md) | partly fixed |
 | 14402 | [An apply during an owner's clean stop loses seven seconds of its routers](14402-apply-spoils-a-clean-stop.md) | fixed |
 | 14403 | [A flood gets a second record if its ingress restarts before every actor has its samples](14403-restarted-ingress-doubles-a-record.md) | fixed |
 | 14404 | [An accepted loss does not take if the witnesses' clock is not past the founding](14404-accepted-loss-rests-on-the-clock.md) | fixed |
 | 14501 | [What a router sends only to another replica than its owner is missed, with no report](14501-part-of-a-router-at-another-replica.md) | open |
 | 14502 | [A standby does not get a router that sends nothing during its owner's stop](14502-standby-misses-a-quiet-router.md) | fixed |
+| 14503 | [`./dev package` fails in a fresh clone](14503-package-fails-in-a-fresh-clone.md) | fixed |
+| 14701 | [A fresh answer lacks an update that a stalled switch has stamped](14701-fresh-while-a-switch-stands-still.md) | open |
