@@ -78,6 +78,20 @@ Four later seeds were traced. None shows a loss or a wrong total, and none is fi
 | 310001529, and probably 940005012 | A witness sends 1.3 to 1.5 times its usual datagrams. | [Bug 6942](6942-witness-answers-all-at-once.md). |
 | 310021912 | A flood is not flagged in time, which the status reports. | [Bug 6943](6943-clock-that-was-ahead.md). |
 
+Of [121,100 fresh seeds before 0.13.0](../runs/release-checks-0.13.0.md#seeds), 14 failed. Those from 1450000000 ran on 956c1e51, and those from 1451000000 on d86b56af.
+None shows a loss, a wrong total, a false flag, a false fresh answer or an unreported miss. Their stories were read where the table says more than the failure, and none has a script.
+
+| seeds | failure | what is known |
+| --- | --- | --- |
+| 1450065181, 1450065302, 1451021633 | A flood of 1.15 times the limit is not flagged in 50 ms. | Each is reported. The first comes 155 ms after both switches restarted, the second as a leaf goes mute, and the third as a switch is killed. |
+| 1450016708, 1450034954 | A restarted replica on a narrow link is still behind the rollups after 21 and 14 s. | It says so. In the first, it took no rollup for the last 11 s. |
+| 1450052219, 1451026629 | A replica stays stale. | The first is 200 ms after an overload has passed, as in 91017968. |
+| 1450063070, 1451038018 | A replica gets no acknowledgment. | The first is 125 ms after a link from a switch to a leaf is lost. |
+| 1450077248 | A replica lacks a saved update after 1 s. | The switches had been killed five times. Another replica took the last rollup 2 ms before the bound. |
+| 1450072932 | A replica keeps 14.7 MB that it cannot drop. | It is catching up after a spray on 200 replicas, and says so. |
+| 1450076763 | A witness sends 1.3 times its usual datagrams while saving has stopped. | It looks like [bug 6942](6942-witness-answers-all-at-once.md). |
+| 1451006243, 1451033787 | A replica sends 1.5 and 2.1 times as many, under a throttle and while saving has stopped. | Not traced. |
+
 ## Tried
 
 - Taking over after 250 ms whenever the error is above 1 ms changed nothing, since a restarted switch does so already. A shorter wait is within the age that a live keeper's word usually has.

@@ -27,4 +27,4 @@ A new owner still waits for a datagram, since the operator may point the router 
 ## Cost
 
 A standby that once heard a router, and no longer does, now takes it 2 s into the stop. The owner would have counted it for 3 s more.
-An owner still keeps its routers if the witnesses or the standby do not answer within the stop's 5 s, and its exit status is then 0.
+An owner still keeps its routers if the witnesses or the standby do not answer within the stop's 5 s, and its exit status is then 0. It logs that.

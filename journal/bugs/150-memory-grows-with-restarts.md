@@ -76,6 +76,26 @@ A regular `malloc_trim` would have saved 17 MiB. It was not added, because it ho
 
 The bug stays open because 20 minutes do not show where the steps end, and the hour's 137 MiB were not reached.
 
+### An hour with overloads
+
+[An hour's soak of 956c1e51](../runs/release-checks-0.13.0.md#the-soak) had 3 replicas, 196 starts and 500 pauses, on two starved cores. These nodes were never killed after the first minute.
+
+| Most MiB in each sixth | 1 | 2 | 3 | 4 | 5 | 6 | level? |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A switch | 30.1 | 30.4 | 30.6 | 30.9 | 31.0 | 30.9 | Yes, within 1 MiB. |
+| A leaf | 30.5 | 31.1 | 31.2 | 31.4 | 31.6 | 31.6 | Yes, within about 1 MiB. |
+| An aggregator | 69.1 | 69.3 | 69.3 | 69.9 | 70.0 | 69.9 | Yes. |
+| A witness | 85.0 | 85.9 | 87.1 | 88.6 | 91.6 | 92.0 | No. This was not traced. |
+| A replica | 186 | 382 | 261 | 501 | 299 | 302 | Only between overloads. |
+
+The witness's folder stayed under 200 MiB, and no node's descriptors grew steadily.
+
+The replica's large steps came in `long_overload`. While nothing was saved it grew by about 4 MiB a second. When saving resumed it took 130 to 160 MiB more for a moment, and then settled at 260 MiB after the first overload and at 290 after the second.
+It stayed at 261 MiB for the 20 minutes between them. The checker reports that growth as a breach of its bound on memory under P10.
+
+The cause was read in the code, and fits those figures, but was not profiled. A router's owner with no grant keeps 32 bytes for each sample, and begins to sum them only past 131,072 datagrams. `KeptDatagrams::decide` and `ExporterGates::take_decided` then each copy them all.
+So it is bounded, but in datagrams and not in bytes, and the allocator keeps a part of the peak. A bound in bytes, and settling in parts, were not tried.
+
 ## Test
 
 None, since the growth takes half an hour to show.

@@ -28,3 +28,5 @@ An owner also lists the ports that have paused for 1.5 s. A replica at which suc
 ## Cost
 
 [The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.
+
+Since 0.10.0 it shows again, as [bug 14501](14501-part-of-a-router-at-another-replica.md).

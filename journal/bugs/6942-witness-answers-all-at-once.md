@@ -21,6 +21,8 @@ The average also comes on top of a witness's digests, which do not stop.
 
 None was tried. One budget for all publishers would spread the waves. That changes what nodes send, and delays the totals that P3 promises within a second, so it was left out of this release.
 
+Of 121,100 fresh seeds before 0.13.0, one looks like this. In 1450076763 on 956c1e51, a witness sent 5,921 datagrams a second during a stop of saving, against 4,558 in health.
+
 ## Test
 
 `KnownIssues.AWitnessSpreadsItsAnswersWhenSavingStops` in `tests/sim/open_seeds_test.cpp` is expected to fail. With 100 replicas, 200 frames leave within 100 ms.

@@ -18,6 +18,8 @@ Two seeds pinned bodies that could not be trimmed. In three, a replica waited fo
 
 A witness past its limit takes only what its present goal needs, publishers ask for receipts sooner, and resends and repeated reads are rationed. The twelve were traced, but fresh seeds still failed in 0.5.0, 9 of 20,000 on 127f309, and some older findings were never traced. See [witness-memory](../witness-memory.md), [late-acknowledgments](../late-acknowledgments.md), [far-and-narrow](../far-and-narrow.md) and [seeds-0.5.0](../runs/seeds-0.5.0.md). What fresh seeds still find is in [bug 123](123-failing-seeds.md).
 
+Before 0.13.0, [14 of 121,100 fresh seeds failed](../runs/release-checks-0.13.0.md#seeds), which is the rate of 0.4.0. In an hour's soak with narrow links and overloads, the witness that was never killed took at most 92 MiB.
+
 ## Test
 
 - `Witness.OneThatCannotGetOneStreamDoesNotPileUpTheOthers` in `tests/sim/witness_test.cpp`

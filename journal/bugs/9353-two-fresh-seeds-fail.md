@@ -20,6 +20,9 @@ So the simulator demands P8 of sockets that do not keep up. Its plans were left 
 
 The second was not traced. It fails in just the same way without probes.
 
+Of [121,100 fresh seeds before 0.13.0](../runs/release-checks-0.13.0.md#seeds), three missed a flood of 1.15 times the limit and reported it. Two of those came just as a leaf or a switch was lost, like the first seed here, though their sockets were not looked into.
+No witness passed its bound during a throttle. [Bug 123](123-failing-seeds.md) lists them all.
+
 ## Test
 
 None yet.
