@@ -1144,6 +1144,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 14402 | [An apply during an owner's clean stop loses seven seconds of its routers](14402-apply-spoils-a-clean-stop.md) | fixed |
 | 14403 | [A flood gets a second record if its ingress restarts before every actor has its samples](14403-restarted-ingress-doubles-a-record.md) | fixed |
 | 14404 | [An accepted loss does not take if the witnesses' clock is not past the founding](14404-accepted-loss-rests-on-the-clock.md) | fixed |
+| 14405 | [A restarted actor's old route outlasts a confirmed unban by up to 15 s](14405-route-outlasts-unban-after-restart.md) | open |
 | 14501 | [What a router sends only to another replica than its owner is missed, with no report](14501-part-of-a-router-at-another-replica.md) | open |
 | 14502 | [A standby does not get a router that sends nothing during its owner's stop](14502-standby-misses-a-quiet-router.md) | fixed |
 | 14503 | [`./dev package` fails in a fresh clone](14503-package-fails-in-a-fresh-clone.md) | fixed |
