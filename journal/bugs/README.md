@@ -1140,6 +1140,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 14001 | [A replica that had just become ready refused a publish](14001-ready-replica-refuses-a-publish.md) | fixed |
 | 14002 | [A switch's thread freed a block of the C library's heap](14002-switch-frees-its-first-slots.md) | fixed |
 | 14003 | [Some messages mislead a newcomer](14003-misleading-messages.md) | open |
+| 14004 | [A node that ran out of memory could abort with no word of the cause](14004-any-thread-can-lack-memory.md) | fixed |
 | 14401 | [A ban ends during its flood if its router's new owner dies just after a move](14401-ban-lapses-when-new-owner-dies.md) | partly fixed |
 | 14402 | [An apply during an owner's clean stop loses seven seconds of its routers](14402-apply-spoils-a-clean-stop.md) | fixed |
 | 14403 | [A flood gets a second record if its ingress restarts before every actor has its samples](14403-restarted-ingress-doubles-a-record.md) | fixed |

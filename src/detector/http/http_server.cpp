@@ -238,7 +238,7 @@ class HttpServer::Daemon {
                              MHD_OPTION_NOTIFY_COMPLETED, &on_end, this, MHD_OPTION_END),
             &MHD_stop_daemon) {
     if (!daemon_) {
-      throw Error("cannot start the HTTP server");
+      throw Error("cannot start the HTTP server. The node has run out of memory, threads or files, or TLS was refused");
     }
   }
 

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <future>
+#include <new>
+#include <system_error>
 
 #include "detector/api/apply_api.hpp"
 #include "detector/api/backup_api.hpp"
@@ -17,6 +19,7 @@
 #include "detector/node/back_off.hpp"
 #include "detector/node/library_aggregator.hpp"
 #include "detector/node/library_replica.hpp"
+#include "detector/node/no_memory.hpp"
 #include "detector/node/reloader.hpp"
 #include "detector/node/signals.hpp"
 #include "detector/node/traffic_aggregator.hpp"
@@ -319,7 +322,8 @@ class RunningNode {
 
 }  // namespace
 
-int run_node(const std::filesystem::path& cluster_file, NodeName name, const NodeOptions& options) {
+int run_node(const std::filesystem::path& cluster_file, NodeName name, const NodeOptions& options) try {
+  exit_when_memory_runs_out();
   const Signals signals{SIGINT, SIGTERM, SIGHUP};
   BackOff back_off(options.back_off_file);
   if (back_off.wait() > Duration::zero()) {
@@ -379,6 +383,13 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
   back_off.clear();
   log(name, clean ? "stopped" : kUnsaved);
   return clean ? 0 : 1;
+} catch (const std::bad_alloc&) {
+  throw Error(kNoMemory);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::resource_unavailable_try_again) {
+    throw;
+  }
+  throw Error("this node cannot start a thread, so it has run out of memory or has reached its limit on tasks");
 }
 
 }  // namespace tallycast::detector
