@@ -14,6 +14,11 @@ def put(replica, variable, key):
     return replica.call(f"/v1/publish?variable={variable}", body)[0]
 
 
+def put_until_taken(replica, variable, key):
+    """A replica refuses while nothing has been saved for a second, and a refused call counts nothing."""
+    return eventually(lambda: (status := put(replica, variable, key)) != 503 and status)
+
+
 def packets(replica, variable, key):
     return replica.get(f"/v1/totals?variable={variable}&keys={key}")["totals"][0]["packets"]
 
@@ -60,14 +65,14 @@ def test_a_node_that_was_down_while_a_variable_outgrew_its_memory_stops_and_says
     small.stop()
     cluster.run("variables", "add", "big", "--keys", 30_000_000)
     # Each node first takes 480 MB, which on a busy host outlasts the wait of one call.
-    assert put(cluster.replicas[0], "big", 29_999_999) in (200, 504)
+    assert put_until_taken(cluster.replicas[0], "big", 29_999_999) in (200, 504)
     eventually(lambda: packets(cluster.replicas[0], "big", 29_999_999) == 3)
     for _ in range(2):
         limited = [need("prlimit"), f"--data={1 << 29}", "--core=0", *small.argv]
         ended = subprocess.run(limited, capture_output=True, text=True, timeout=120, check=False)
         assert (ended.returncode, "has run out of memory" in ended.stderr) == (1, True), ended.stderr
     small.start()
-    assert put(cluster.replicas[0], "big", 29_999_999) in (200, 504)
+    assert put_until_taken(cluster.replicas[0], "big", 29_999_999) in (200, 504)
     eventually(small.ready)
     eventually(lambda: packets(cluster.replicas[-1], "big", 29_999_999) == 6)
 
