@@ -260,6 +260,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | --- | --- |
 | [changed-tests-0.8.0](runs/changed-tests-0.8.0.md) | The outside check for 0.8.0 lists the tests that became weaker. A reading of the new code found a witness that could spin. |
 | [changed-tests-0.12.0](runs/changed-tests-0.12.0.md) | The tests that changed in 0.12.0, and who checked them. |
+| [changed-tests-0.13.0](runs/changed-tests-0.13.0.md) | A model reviewed the last changed tests of 0.13.0 and two fixes. Some tests are looser. |
 | [outside-check-0.12.0](runs/outside-check-0.12.0.md), [outside-check-policing](runs/outside-check-policing.md) | Records of requests under faults, and attempts to make policing drop harmless traffic. |
 | [figures-0.12.0](runs/figures-0.12.0.md) | The timed runs of 0.12.0, beside 0.9.2. |
 | [figures-0.13.0](runs/figures-0.13.0.md) | The timed runs of 0.13.0, beside 0.9.2, and each target with what was measured. |
