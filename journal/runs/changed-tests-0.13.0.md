@@ -18,3 +18,5 @@ A model that wrote none of these changes reviewed them. It only read, and ran no
 - `run_node` blames threads for any `system_error` with `EAGAIN`.
 
 **dcad7620, on slots.** It does no harm, but its bound uses `topics()`, and a switch admits `all_topics()`. Only unused protocol topics leave room for the catch-all ones. Use `all_topics()`.
+
+After this review, the repeated publish was made to retry only a 503, and the slots to reserve for all topics. The rest stands.

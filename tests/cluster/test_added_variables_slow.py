@@ -3,9 +3,10 @@
 import json
 import shutil
 import subprocess
+import time
 
 import pytest
-from harness import eventually, need
+from harness import PATIENCE_S, eventually, need
 from test_inputs import own_network  # noqa: F401
 
 
@@ -16,7 +17,10 @@ def put(replica, variable, key):
 
 def put_until_taken(replica, variable, key):
     """A replica refuses while nothing has been saved for a second, and a refused call counts nothing."""
-    return eventually(lambda: (status := put(replica, variable, key)) != 503 and status)
+    deadline = time.monotonic() + PATIENCE_S
+    while (status := put(replica, variable, key)) == 503 and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return status
 
 
 def packets(replica, variable, key):

@@ -345,7 +345,7 @@ Message decode(std::string_view text) try {
   text.remove_prefix(brace.size());
   const std::optional<std::string> routes = take_packed_field("routes", text);
   std::optional<std::string> orders = take_packed_field("orders", text);
-  const SortedJson json = parse_json<SortedJson>(std::string(brace).append(text));
+  const auto json = parse_json<SortedJson>(std::string(brace).append(text));
   if (const SortedJson& version = json.at("version");
       !version.is_number_unsigned() || version == 0 || version > Message::kVersion) {
     throw UnknownVersion(fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(),

@@ -20,9 +20,8 @@ std::uint16_t group_of(const Layout& layout, Topic topic) {
 
 Slots::Slots(Context& context)
     : registers(context.cluster.tuning.registers), context_(&context), writes_(kWritesPerSecond, kWriteBurst) {
-  const std::size_t most = std::min(registers.size(), context.layout.topics() + kOwnTopicCount);
-  table.reserve(most);
-  slots_.reserve(most);
+  table.reserve(std::min(registers.size(), context.layout.topics() + kOwnTopicCount));
+  slots_.reserve(std::min<std::size_t>(registers.size(), context.layout.all_topics() + kOwnTopicCount));
   for (const Topic topic : kPinnedTopics) {
     install(topic, slots_.size());
   }
