@@ -109,4 +109,4 @@ In the rounds of policing, neighbours, allowed and exempt hosts lost no packet, 
 | The scripts of fixed bugs were deleted. | They were expected to fail, and judged nothing in CI. But only unit tests now guard 14401, 14403, 12801 and 12905, and the first such test of 14401 passed on a fix that did not work. |
 | The benchmark's scraper notes the last report four times a second. | True to what an operator sees, which is a report of at most 1.5 s ago. It excuses more than before, so `unreported_misses` cannot be compared across this change. |
 
-The change to `site_record.py` above is the checker's own, and was given to the lead for review.
+The change to `site_record.py` above is the checker's own, and [another model](changed-tests-0.13.0.md) has reviewed it.
