@@ -3,6 +3,152 @@
 Release 0.9.2 (3d622909) and a newer commit took turns, three each, beginning with 0.9.2. They were release builds, and ran as root on virtual machines with 32 AMD EPYC cores and no other work.
 Each cell lists every run, in order, and misses of a target are in bold. `NAME:SECONDS:CORES` is a shortened or confined run. Stolen seconds are those that the machine's cores waited for its host, summed over the cores.
 
+**Two runs of `box-400` ended with [wrong totals](../bugs/14702-overloaded-takers-end-with-wrong-totals.md), and one of `dense-100` had a [false fresh answer](../bugs/14701-fresh-while-a-switch-stands-still.md).** No run had a false flag, and no run of a newer commit had an unreported miss.
+The benchmark now records more of the nodes' reports, so that count cannot be compared with that of 0.12.0.
+
+| commit | what it is |
+| --- | --- |
+| 2603e077 | It has the program of 0.12.0. There was no time to repeat its runs on the release. |
+| 5a250cc1 | It has the release's capture and policing, and lacks the [change for slow takers of sums](../bugs/12103-starved-replicas-stay-behind.md) and a fix for bans and records. |
+| fc357ed1 | It is 0.13.0, but for the wire's version number, the first size of a switch's slots and the report of a lack of memory. |
+| c3de81f0 | It has those too. |
+
+## The targets
+
+| target | measured | met |
+| --- | --- | --- |
+| Six attacks miss no flood | `kestrel-carpet` missed 2 of 6,297 in one run. The other 17 runs missed none. | No |
+| Each meets its `[expect]` | `swamped` did in three runs and `kestrel-margins` in one. `kestrel-carpet`, `spray`, `big-carpet` and `backbone` never did. | No |
+| `kestrel-200` on too few cores misses nothing, and saves 0.85 | On eight cores it missed none, and saved 0.93, 0.99 and 0.89. | Yes |
+| Flags are on time within 200 ms of an overload's end | It was not timed by itself. No flag of `swamped` took over 24 ms, during its spray or after it. | There |
+| `kestrel` takes 2.5 times the skeleton's cores, and meets its `[expect]` | It took 3.0, 3.3 and 3.2 times, and met them in one run. | No |
+| `small` takes 3.5 cores | 3.1, 3.2, 3.3 | Yes |
+| `continent`: every flag within 50 ms | The worst took 40, 42 and 43. | Yes |
+| `world`: a p99 within 25 ms of light | 17, 207, 22 | In two runs |
+| `world`: within 50 ms in a flood's own region | The p99 was 43, 41 and 42. | Yes |
+| `world-faults`: no flood missed, and each side flags its own | None was missed, and it met its `[expect]` three times. | Yes |
+| All three maps: exact, within 1 s, and the rest of `[expect]` | All were exact. `world` converged in 0.8, 6.2 and 5.4 s, and never met the rest. `continent` missed the age of own totals twice, by 2%. | No |
+| 1,200 simulated replicas | It was not repeated. In [an earlier run](../light-keys-on-a-map.md), the switches' load grew faster than their region. | No |
+| `init` asks for 18 core servers for `world` | It was not repeated. [Earlier](../planning-regions.md) it asked for 12 to 18. | Then |
+| `box-400`: 15.5 million, 0.999 fresh, 24 cores | 4.1, 3.0 and 4.1 million, 0.05 to 0.16 fresh, 32 cores, and wrong totals twice | No |
+| `lossy` meets its `[expect]` | It was 0.006 to 0.07 fresh, with no storm of repairs. | No |
+| `failover` and `eviction` meet theirs | `failover` did in one run, and `eviction` in three. | In part |
+| `dense-100`: its whole load, 0.999 fresh | It carried the load, and was 0.98, 0.97 and 0.98 fresh. | No |
+| `box-400` on 16 cores: 0.4 of the deliveries, and no miss | 0.04, 0.08 and 0.06, and no miss | No |
+| A lone publish takes 2 ms | The median was 1.2 to 1.6 in C++, and 1.7 to 2.3 over HTTP. | In C++ and C |
+| A replica takes 60 million adds a second | 42 to 59.9 with uneven keys, and 36 to 52 with even ones | No |
+| The slowest small read beside a merge takes 2 ms | `read` took 1.3 to 1.8. `read_local` took up to 3.6, and up to 12 beside long reads. | In part |
+| A million keys take 1.5 s | 1.0 to 1.4 from Python, and 0.9 to 1.1 by command | Yes |
+| Capture costs 11% of forwarding | 14.8, 16.3, 15.5 | No |
+| A reader takes 10 million packets a second | The medians were 13.5, 13.7 and 12.1. Only one reader was timed. | Yes |
+| A flood is held within 50 ms at the p99 | 24, 25, 24 | Yes |
+| 0.8 to 1.2 times the limit is delivered | 0.89 to 1.14 from the p1 to the p99, and 0.81 to 1.21 at the extremes | But for the extreme |
+| A neighbour loses nothing | None of 221,000 packets in each run | Yes |
+
+## The release, on fc357ed1
+
+Every scenario ran whole. Release 0.9.2 cannot run maps, so the newer program ran `world-faults` at the end of its turns, and `continent` and `world` at the end of its own.
+
+```sh
+build/release/skeleton rollup_mbit=70 seconds=3
+bench/summary.py build/release/tallycast kestrel kestrel-carpet swamped::6 backbone box-400
+bench/summary.py build/release/tallycast continent world world-faults
+```
+
+| | 0.9.2 | fc357ed1 |
+| --- | --- | --- |
+| Stolen seconds, in turns of 379 to 479 s | 32.4, 5.4, 6.6 | 11.4, 18.1, 9.7 |
+| The newer skeleton's cores, in each turn | 10.8 with 95% of its load, 7.3, 7.7 | 7.9, 7.5, 7.6 |
+| `kestrel`, 762 floods, none missed: met all | **None** | **One** |
+| Flag p99, ms | **20.04, 20.3, 20.2** | 19.8, **20.1, 20.1** |
+| Worst flag, ms | 22, 22, 23 | 23, 22, 21 |
+| Fresh share | **0.9906, 0.9979, 0.9984** | 0.9994, **just under 0.999**, 0.9993 |
+| Read p99, ms | **28, 14, 12** | 9.8, **13, 12** |
+| Apply p99, ms | **92**, 17, 17 | 13, 16, 19.95 |
+| Convergence, ms | 481, 430, 490 | 484, 353, 501 |
+| A replica's MiB | 119, 119, 119 | 124, 124, 124 |
+| Cores | 24.7, 24.0, 24.3 | 23.5, 24.6, 24.3 |
+| `kestrel-carpet`: floods missed, of 6,297 | **1,662, 1,652, 4,690** | **2**, 0, 0 |
+| Flag p99, ms | **536, 177, 1,378** | **58, 71, 54** |
+| Worst flag that was raised, ms | **743, 748, 1,379** | **607, 425, 629** |
+| Fresh share | **0.31, 0.35, 0.38** | **0.66, 0.50, 0.53** |
+| Drain, s | **6.5, 2.7, 4.1** | 0, 0, 0 |
+| Convergence, s | 0.6, **4.5, 1.6** | 0.5, 0.4, 0.4 |
+| Age of own totals, p99, s | 16, 17, 12 | 4.0, 5.3, 8.1 |
+| A replica's MiB | **227, 205, 237** | 148, 152, 158 |
+| Cores | 31.4, 30.9, 30.9 | 28.5, 29.5, 29.9 |
+| `swamped::6`: floods missed, of 245 | **103, 117, 110** | 0, 0, 0 |
+| Flag p99, ms | **645, 668, 606** | 22, 23, 22 |
+| Worst flag that was raised, ms | **681, 746, 684** | 23, 24, 22 |
+| Fresh share | 0.58, 0.61, 0.63 | 0.79, 0.76, 0.78 |
+| Drain, s | **5.8, 6.4, 5.7** | 1.0, 1.7, 1.1 |
+| A replica's MiB | **384, 402, 385** | 135, 134, 134 |
+| `backbone`: floods missed, of 374 | **45, 101, 117** | 0, 0, 0 |
+| Flag p99, ms | **733, 727, 719** | **48, 49, 45** |
+| Worst flag that was raised, ms | **745, 728, 737** | **59, 66, 51** |
+| Acknowledgment p99, ms | **820, 810, 4,210** | **100.3**, 70, 70 |
+| Age of own totals, p99, s | **29, 29, 29** | **2.9, 2.05, 2.06** |
+| Convergence, s | **3.7, 3.0, 11.7** | **1.2**, 0.5, 0.5 |
+| Met its rate of entries | **No, no, no** | **No**, yes, yes |
+| Cores | 31.7, 31.9, 32.1 | 29.9, 29.6, 29.6 |
+| `box-400`, 245 floods, none missed: wrong totals | 0, 0, 0 | **1.95 million**, 0, **1.98 million** |
+| Million deliveries a second, of 16 | **1.3, 1.4, 1.4** | **4.1, 3.0, 4.1** |
+| Fresh share | **0.001, 0.001, 0.001** | **0.15, 0.05, 0.16** |
+| Flag p99, ms | 22, 19, 19 | 19, 19, 19 |
+| Acknowledgment p99, s | **19, 19, 18** | **13, 15, 14** |
+| Convergence, s | **5.7, 6.4, 7.0** | **Not seen, 4.1, not seen** |
+| Cores | 32, 32, 32 | 32, 32, 32 |
+
+`kestrel` is no slower than in 0.9.2, and no cheaper, and a replica takes 5 MiB more.
+
+To see those wrong totals, c3de81f0 then ran `tallycast bench scenarios/box-400.toml --json` three times by itself, with 30.5, 4.7 and 1.4 s stolen. It carried **1.6, 2.7 and 3.1** million deliveries a second, and was **0.002, 0.03 and 0.07** fresh.
+The flag p99 was 26, 19 and 19 ms, with no miss. **The first run never came to rest,** and the others converged after **3.4 and 4.9 s.** No total was judged wrong.
+
+| fc357ed1, with no missed flood and exact totals | `continent` | `world` | `world-faults` |
+| --- | --- | --- | --- |
+| Runs that met all of `[expect]` | **One** | **None** | Three |
+| Floods | 689 | 816 | 766 |
+| Flag p99 over light, ms | 18, 19, 18 | 17, **207**, 22 | 97, 97, 97 |
+| The worst over light | 21, 27, 27 | **78, 547, 354** | 214, 199, 210 |
+| Flag p99 | 39, 39, 39 | 213, 311, 214 | 211, 211, 211 |
+| Worst flag | 40, 42, 43 | 223, 661, 548 | 262, 246, 248 |
+| Flag p99 in the flood's region | 32, 33, 32 | 43, 41, 42 | 127, 127, 127 |
+| Million entries saved a second | 40.0, 40.1, 40.0 | 39.9, 40.1, 40.1 | 19.8, 19.8, 19.8 |
+| Age of own totals, p99, s | 1.97, **2.04, 2.05** | **6.0, 25, 20** | 9.0, 8.5, 8.6 |
+| Convergence, s | 0.4, 0.5, 0.5 | 0.8, **6.2, 5.4** | 0.7, 0.7, 0.6 |
+| Longest catch-up, s | 0.2, 0.2, 0.5 | 1.1, 4.7, 7.0 | 2.1, 1.9, 1.8 |
+| Repair ratio | 0.9, 0.9, 1.0 | 25, 21, 73 | 0.2, 0.3, 0.6 |
+| A replica's MiB | 123, 123, 125 | 210, 178, 223 | 123, 121, 121 |
+| Cores | 28.2, 28.9, 29.1 | 31.4, 31.9, 31.8 | 15.6, 15.0, 14.9 |
+| Stolen seconds | 1, 3, 2 | 1, 2, 1 | 2, 1, 1 |
+
+`world` still fills the machine. Its last two runs also missed the bounds on `entries_per_s` and `long_haul_mbit`. It did better than [in 0.12.0](figures-0.12.0.md#maps), but that host was busier, so the gain is not shown to be the code's.
+
+## Capture and policing, on 5a250cc1
+
+These ran three times, with 4.5, 0.9 and 1.0 s stolen. Release 0.9.2 cannot police, and its capture was not timed again. Within each run, no capture, Tallycast and Debian's FastNetMon took three turns each.
+
+```sh
+bench/capture/forwarding.py --captures auto fastnetmon --readers auto
+bench/police/measure.py
+```
+
+| | measured |
+| --- | --- |
+| Million packets forwarded a second, with no capture | 1.54, 1.53, 1.52 |
+| Lost to capture, % | **14.8, 16.3, 15.5** |
+| Lost to FastNetMon | 18.4, 19.6, 18.5 |
+| Million packets a second that a reader takes: the median | 13.5, 13.7, 12.1 |
+| At worst | 8.0, 9.3, 8.8 |
+| 100 floods of 2 to 99 times the limit were held after, p50, ms | 20, 20, 20 |
+| The p99 | 24, 25, 24 |
+| The worst | 32, 181, 25 |
+| Delivered over the limit from 50 ms on, spread: p1 to p99 | 0.90 to 1.14, 0.91 to 1.11, 0.89 to 1.11 |
+| Its extremes | 0.86 to 1.20, 0.85 to 1.16, 0.81 to 1.19 |
+| Moving between ingresses: p1 to p99 | 0.90 to 1.10, 0.90 to 1.12, 0.89 to 1.12 |
+| Its extremes | 0.86 to 1.13, 0.87 to **1.21**, 0.85 to 1.17 |
+| Packets that the neighbour lost, of 221,000 | 0, 0, 0 |
+
 ## Attacks, on 2603e077
 
 This commit has the program of 0.12.0. No run missed a flood, or had a wrong total, a false fresh answer, a false flag or an excused flood.
@@ -91,6 +237,17 @@ bench/summary.py build/release/tallycast eviction failover:13 dense-100:6 lossy:
 
 `eviction` kills both switches at once, and the judge excuses the floods of that time. `lossy` fills the machine, and is too short here for its count of lost datagrams. On half of the cores `box-400` still collapses.
 
+To find the false answer again, 5a250cc1 ran `dense-100` whole three times, and three times for 6 s while one of the switches' sending threads was stopped for 40 ms, about 26 times a run. None had one, or missed a flood.
+
+| 5a250cc1 | whole | with stops |
+| --- | --- | --- |
+| Million saved a second, of 10 | 10.0, 10.0, 10.0 | 9.9, 10.0, 10.0 |
+| Fresh share | **0.982, 0.967, 0.982** | 0.93, 0.95, 0.94 |
+| Apply p99, ms | **29, 38, 29** | 142, 38, 42 |
+| Flag p99, ms | 18, 19, 18 | 17, 18, 18 |
+| Cores | 21.0, 21.5, 20.7 | 21.2, 21.3, 21.8 |
+| Stolen seconds | 2, 3, 1 | 0, 1, 1 |
+
 ## Calls, on 2603e077
 
 These ran after the scenarios above, one at a time. Release 0.9.2 has no `calls_benchmark`, and `thin_calls.py` stopped there at a call that it lacks, so they have no older figures beside them.
@@ -132,3 +289,8 @@ bench/peers/compare.py --valkey valkey-server --conditions steady --seconds 10 -
 | Tallycast, whose replicas take only rates | 18.8, 18.8, 18.7 | 16.3, 15.9, 16.3 | 20, 20, 20 |
 | Valkey, each tick sent twice | 40, 24, 37 | 13.3, 12.8, 13.9 | It saves nothing. |
 | The same, with `fsync` | 55, 27, 57 | 18.2, 17.8, 18.5 | 40, 20, 430 |
+
+## Not measured
+
+There was no time for the other scenarios that the manual showed [for 0.9.0](figures-0.9.0.md): `choked`, `outage`, `narrow-uplinks`, `heavy-loss`, `held-back`, `quiet-400`, `double-kestrel`, `quad-kestrel`, `wide-keys`, `thousand-box`, `kestrel-fleet` and the three of a lost site.
+Nor were JetStream, routes or TLS timed. The manual no longer gives their figures.

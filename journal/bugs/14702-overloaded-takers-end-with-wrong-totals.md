@@ -1,0 +1,30 @@
+# 14702. After a long overload, a run of takers of updates ends with wrong totals
+
+Status: open
+
+## Found by
+
+[Timed runs](../runs/figures-0.13.0.md) of `box-400` for its whole 20 s. It asks for four times the deliveries that 32 cores then carry, or more.
+
+## How it shows
+
+Two of three runs on a quiet host ended with 1.95 and 1.98 million wrong totals. That is about one replica's keys. Their details were not kept. Release 0.9.2 took turns with them, and converged in all three, after 5.7 to 7.0 s.
+
+Three more runs kept their details. Two converged, after 3.4 and 4.9 s. The other, on a disturbed host, had not come to rest when the benchmark gave up. It had 143 million totals that were short and none that was too high, and each replica that it listed differed in 1.96 to 1.98 million keys.
+
+None of the six had a false fresh answer, a false flag or a missed flood.
+
+## Cause
+
+It is not known. The benchmark takes a cluster to be at rest once no total has changed for 1.2 s, and then counts every difference as wrong.
+So the two runs fit one replica that was far behind, and applied nothing for that long. **It was not seen whether its totals were only short, or whether it would have caught up.** Either way P3's second was missed.
+
+The first `backbone` of 0.9.2 in [earlier runs](../runs/figures-0.12.0.md#on-a-quiet-host) ended alike, with takers of sums.
+
+## Fix
+
+None. Next, keep such a cluster running after the verdict, and see what that replica's `status` says that it waits for.
+
+## Test
+
+None. Run `tallycast bench scenarios/box-400.toml` on 32 cores, and read the lines that begin with `totals`.
