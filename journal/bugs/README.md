@@ -1150,3 +1150,4 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 14502 | [A standby does not get a router that sends nothing during its owner's stop](14502-standby-misses-a-quiet-router.md) | fixed |
 | 14503 | [`./dev package` fails in a fresh clone](14503-package-fails-in-a-fresh-clone.md) | fixed |
 | 14701 | [A fresh answer lacks an update that a stalled switch has stamped](14701-fresh-while-a-switch-stands-still.md) | open |
+| 14702 | [After a long overload, a run of takers of updates ends with wrong totals](14702-overloaded-takers-end-with-wrong-totals.md) | open |
