@@ -14,6 +14,9 @@ Three more runs kept their details. Two converged, after 3.4 and 4.9 s. The othe
 
 None of the six had a false fresh answer, a false flag or a missed flood.
 
+Six further runs were on a disturbed host, which took 19 to 213 s of the cores' time in each. Three of them waited for 6 s of rest in place of 1.2. Two of the others converged, after 7.1 and 10.0 s.
+Four were stopped with totals still short, at two replicas in the mildest, and no total was too high in any. The keys that were printed had under two thirds of their packets. They carried 0.4 to 3.1 million deliveries a second, and one missed 6 floods.
+
 ## Cause
 
 It is not known. The benchmark takes a cluster to be at rest once no total has changed for 1.2 s, and then counts every difference as wrong.
