@@ -13,6 +13,13 @@ namespace tallycast::detector {
 struct DatagramMark {
   /// IPFIX and NetFlow 5 number their records, and the others their datagrams.
   [[nodiscard]] bool numbers_records() const { return stream >> 32U == 10 || stream >> 32U == 5; }
+  /// Negative if this one's is the lower.
+  [[nodiscard]] std::int32_t numbers_past(const DatagramMark& other) const {
+    return static_cast<std::int32_t>(number - other.number);
+  }
+  [[nodiscard]] std::int64_t ms_past(const DatagramMark& other) const {
+    return static_cast<std::int32_t>(clock_ms - other.clock_ms);
+  }
 
   /// A sub-agent of sFlow, or an observation domain below its protocol's version.
   std::uint64_t stream = 0;

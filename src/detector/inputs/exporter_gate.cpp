@@ -1,7 +1,6 @@
 #include "detector/inputs/exporter_gate.hpp"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "protocol/base/invariant.hpp"
@@ -12,12 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 using State = ExporterGate::State;
 
-/// A datagram with a lower number that comes later than this belongs to a restart.
-constexpr Duration kOvertakingLasts = kPathsDiffer / 2;
-constexpr std::size_t kMostStreams = 1024;
-/// So many datagrams are kept apart in all gates together, but a few in each whatever the others have.
-constexpr std::size_t kMostKept = std::size_t{1} << 17U;
-constexpr std::size_t kLeastKept = 256;
+/// Of the datagrams that all gates keep apart. Only a cut divides them, and that seldom comes but to an heir.
+constexpr std::size_t kMostKeptBytes = std::size_t{16} << 20U;
+constexpr std::size_t kMostKeptBytesInMove = std::size_t{192} << 20U;
 constexpr std::size_t kMostStrangers = 4096;
 /// Longer than routers leave between two batches.
 constexpr Duration kStrangerShown = 70s;
@@ -28,10 +24,10 @@ constexpr Duration kSweepInterval = 100ms;
 
 }  // namespace
 
-DatagramTicket ExporterGate::hear(const Arrived& datagram, bool is_crowded) {
+DatagramTicket ExporterGate::hear(const Router& router, Arrived datagram) {
   standing_.heard = datagram.time;
   // It belongs before the cut, where the new owner does not count it.
-  if (note_end(datagram) && state() != State::kHolder && datagram.time < cut_.made + kOvertakingLasts) {
+  if (streams_.add(datagram) && state() != State::kHolder && datagram.time < cut_.made + kOvertakingLasts) {
     return {.fate = Fate::kLeftOut, .signals = false};
   }
   if (state() == State::kOthers) {
@@ -42,27 +38,13 @@ DatagramTicket ExporterGate::hear(const Arrived& datagram, bool is_crowded) {
   }
   DatagramTicket ticket{.signals = standing_.signals(datagram.time), .proves = state() != State::kUnknown};
   if (state() != State::kHolder || datagram.time >= granted_until_) {
-    if (is_crowded && kept_.size() > kLeastKept) {
-      kept_.pile_up_oldest();
-    }
-    ticket.kept = kept_.add(datagram);
+    const bool is_moving = state() == State::kHeir || state() == State::kForcing;
+    // A replica that starts may find that one standby has its routers, and that another has not.
+    const std::uint32_t kind = ((router.standby.value_or(router.owner) * 8U) + raw(state())) * 2U +
+                               (standing_.is_declared ? 1 : 0);
+    ticket.kept = kept_.add(datagram, is_moving ? kMostKeptBytesInMove : kMostKeptBytes, kind);
   }
   return ticket;
-}
-
-bool ExporterGate::note_end(const Arrived& datagram) {
-  const auto end = ends_.find(datagram.mark.stream);
-  if (end != ends_.end() && precedes(datagram.mark, end->second.mark) &&
-      datagram.time - end->second.time < kOvertakingLasts) {
-    return true;
-  }
-  if (end == ends_.end() && ends_.size() == kMostStreams) {
-    const auto oldest = std::ranges::min_element(ends_, {}, [](const auto& one) { return one.second.time; });
-    since_ = std::max(since_, oldest->second.time);
-    ends_.erase(oldest);
-  }
-  ends_.insert_or_assign(datagram.mark.stream, datagram);
-  return false;
 }
 
 Fate ExporterGate::judge(const Arrived& datagram) {
@@ -73,14 +55,21 @@ Fate ExporterGate::judge(const Arrived& datagram) {
 }
 
 void ExporterGate::decide(Fate fate) {
-  kept_.decide([fate](const Arrived&) { return fate; }, decided_);
+  kept_.decide([fate](const Arrived&) { return fate; });
 }
 
 void ExporterGate::declare(bool is_here, Time now) {
   if (!std::exchange(standing_.is_declared, is_here) && is_here && state() == State::kOthers) {
     standing_.state = State::kHeir;
     standing_.expected = now;
-    ends_before_ = ends_;
+    ends_before_ = streams_.ends();
+  }
+}
+
+void ExporterGate::doubt() {
+  if (state() == State::kOthers) {
+    standing_.state = State::kUnknown;
+    ends_before_ = streams_.ends();
   }
 }
 
@@ -91,15 +80,11 @@ void ExporterGate::hold(const Router& router, const std::optional<OwnerCut>& cut
     since_ = std::max(asked, cut ? cut->since : asked);
   }
   if (cut) {
-    handover_.emplace(*cut, router.same_datagrams, std::exchange(ends_before_, {}), kept_.arrivals(), asked);
-    // A further owner must not count what the one before this has, even if that never came here.
-    for (const auto& [stream, end] : cut->ends) {
-      Arrived& own = ends_.try_emplace(stream, end).first->second;
-      own = precedes(own.mark, end.mark) ? end : own;
-    }
+    handover_ = std::make_unique<Handover>(*cut, router.same_datagrams, std::exchange(ends_before_, {}),
+                                           kept_.arrivals(), asked);
   }
   if (cut || before != State::kHolder) {
-    kept_.decide([this](const Arrived& datagram) { return judge(datagram); }, decided_);
+    kept_.decide([this](const Arrived& datagram) { return judge(datagram); });
   }
   standing_.confirmed = asked;
   renew(asked);
@@ -116,9 +101,12 @@ void ExporterGate::renew(Time asked) {
 }
 
 void ExporterGate::leave(Time now) {
-  TALLYCAST_ASSERT(state() == State::kHolder && kept_.size() == 0);
+  TALLYCAST_ASSERT(state() == State::kHolder && kept_.empty());
   standing_.state = State::kLeaving;
-  cut_ = {since_, now, ends_};
+  cut_ = {std::max(since_, streams_.forgotten()), now, streams_.ends()};
+  if (handover_) {
+    handover_->add_awaited(cut_.ends);
+  }
 }
 
 void ExporterGate::yield(Time asked) {
@@ -130,6 +118,7 @@ void ExporterGate::yield(Time asked) {
     decide(Fate::kOthers);
   }
   standing_.state = standing_.is_declared ? State::kHeir : State::kOthers;
+  cut_.ends = {};
   standing_.confirmed = asked;
 }
 
@@ -173,7 +162,7 @@ void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_
     } else if (router.owner == self) {
       ask(now);
     }
-    gates.push_back(old ? std::move(gates_[*old]) : ExporterGate(now));
+    gates.push_back(old ? std::move(gates_[*old]) : ExporterGate(room_, now));
     // A loan lasts until the witnesses say otherwise.
     const bool is_lent_here =
         router.standby == self && old && routers_->all()[*old].standby == self && gates.back().standing().is_declared;
@@ -182,11 +171,11 @@ void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_
   for (std::size_t place = 0; place < gates_.size(); ++place) {
     if (!is_taken[place]) {
       gates_[place].give_up();
-      std::ranges::move(gates_[place].take_decided(), std::back_inserter(decided_));
     }
   }
   gates_ = std::move(gates);
   routers_ = std::move(routers);
+  room_->routers = std::max<std::size_t>(gates_.size(), 1);
   std::erase_if(strangers_, [this](const auto& stranger) {
     const Router* const router = routers_->find(stranger.first);
     return router != nullptr && router->protocol() == stranger.second.protocol;
@@ -203,7 +192,7 @@ DatagramTicket ExporterGates::hear(const Sender& sender, const Arrived& datagram
     return {.fate = Fate::kLeftOut, .signals = false};
   }
   ExporterGate& gate = gates_[place_of(*router)];
-  DatagramTicket ticket = gate.hear(datagram, is_crowded_);
+  DatagramTicket ticket = gate.hear(*router, datagram);
   ticket.is_timed = !ticket.kept || !doubted_ || (knows_rivals && datagram.time >= *doubted_ + kPatience);
   // Only another listener could still be counting it.
   ticket.proves = ticket.proves || !is_contested_;
@@ -225,27 +214,23 @@ void ExporterGates::ask(Time now) {
 void ExporterGates::note_running(Time now) {
   if (ran_ && now - *ran_ > kPause) {
     ask(now);
+    each([this](const Router& router, ExporterGate& gate) { router.standby == self_ ? gate.doubt() : void(); });
   }
   ran_ = std::max(now, ran_.value_or(now));
   if (now - swept_ >= kSweepInterval) {
     swept_ = now;
     std::erase_if(strangers_, [now](const auto& stranger) { return now - stranger.second.heard > kStrangerShown; });
-    std::size_t kept = 0;
     for (ExporterGate& gate : gates_) {
-      kept += gate.kept().size();
       lost_sets += gate.end_search(now);
     }
-    is_crowded_ = kept > kMostKept;
   }
 }
 
 void ExporterGates::note_answer(Time asked) { doubted_ = doubted_ > asked ? doubted_ : std::nullopt; }
 
-KeptDatagrams::Decided ExporterGates::take_decided() {
-  for (ExporterGate& gate : gates_) {
-    std::ranges::move(gate.take_decided(), std::back_inserter(decided_));
-  }
-  return std::exchange(decided_, {});
+void ExporterGates::move_keys(const KeyMove& move) {
+  std::ranges::for_each(gates_, [&](ExporterGate& gate) { gate.kept().move_keys(move); });
+  room_->move_keys(move);
 }
 
 bool ExporterGates::is_counted_here(std::string_view router) const {
@@ -258,7 +243,9 @@ Estate* ExporterGates::estate_of(std::string_view router) {
   return found == nullptr ? nullptr : &gates_[place_of(*found)].estate;
 }
 
-bool ExporterGates::hold_counts() const { return std::ranges::any_of(gates_, &ExporterGate::holds_counts); }
+bool ExporterGates::hold_counts() const {
+  return room_->has_decided() || std::ranges::any_of(gates_, &ExporterGate::holds_counts);
+}
 
 bool ExporterGates::hold_signals(Time now) const {
   return std::ranges::any_of(gates_, [now](const ExporterGate& gate) {

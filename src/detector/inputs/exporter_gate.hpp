@@ -66,11 +66,14 @@ class ExporterGate {
     Time lost;
   };
 
-  explicit ExporterGate(Time now) : standing_{.expected = now}, since_(now) {}
+  ExporterGate(std::shared_ptr<KeptRoom> room, Time now)
+      : standing_{.expected = now}, since_(now), kept_(std::move(room)) {}
 
-  /// For each datagram. `is_crowded` says that too many are kept, in all gates together.
-  DatagramTicket hear(const Arrived& datagram, bool is_crowded);
+  /// For each datagram.
+  DatagramTicket hear(const Router& router, Arrived datagram);
   void declare(bool is_here, Time now);
+  /// The router may have been lent to this replica meanwhile, so it keeps what comes until the witnesses have said.
+  void doubt();
   void set_rivalled(bool is_rivalled) { standing_.is_rivalled = is_rivalled; }
   void set_rivals_know(Time time) { standing_.rivals_know = time; }
 
@@ -87,13 +90,13 @@ class ExporterGate {
   void give_up();
   /// Gives how many inherited sets it has now given up.
   std::uint64_t end_search(Time now);
-  KeptDatagrams::Decided take_decided() { return std::exchange(decided_, {}); }
 
   [[nodiscard]] const Standing& standing() const { return standing_; }
   [[nodiscard]] State state() const { return standing_.state; }
   [[nodiscard]] bool is_counted_here() const { return standing_.is_counted_here(); }
   /// It has counts that may enter the totals later.
   [[nodiscard]] bool holds_counts() const;
+  [[nodiscard]] std::size_t streams() const { return streams_.size(); }
   /// While it is leaving.
   [[nodiscard]] const OwnerCut& cut() const { return cut_; }
   [[nodiscard]] KeptDatagrams& kept() { return kept_; }
@@ -106,20 +109,17 @@ class ExporterGate {
  private:
   Fate judge(const Arrived& datagram);
   void decide(Fate fate);
-  /// True if the datagram has been overtaken.
-  bool note_end(const Arrived& datagram);
 
   Standing standing_;
   Time granted_until_;
   /// As in OwnerCut.
   Time since_;
-  Ends ends_;
+  Streams streams_;
   /// As they were when it became the heir.
   Ends ends_before_;
   OwnerCut cut_;
-  std::optional<Handover> handover_;
+  std::unique_ptr<Handover> handover_;
   KeptDatagrams kept_;
-  KeptDatagrams::Decided decided_;
 };
 
 /// The gates of all declared routers. Until declare(), every datagram counts.
@@ -149,9 +149,16 @@ class ExporterGates {
       visit(routers_->all()[nth], gates_[nth]);
     }
   }
-  KeptDatagrams::Decided take_decided();
+  /// Only some at a time. Until all are taken, it holds counts.
+  KeptRoom::Decided take_decided() { return room_->take_decided(); }
+  /// For all that is kept, or decided and not taken.
+  void move_keys(const KeyMove& move);
+  [[nodiscard]] KeptRoom& room() { return *room_; }
 
   [[nodiscard]] const std::shared_ptr<const Routers>& routers() const { return routers_; }
+  [[nodiscard]] std::size_t place_of(const Router& router) const {
+    return static_cast<std::size_t>(&router - routers_->all().data());
+  }
   [[nodiscard]] const std::map<Sender, Stranger>& strangers() const { return strangers_; }
   [[nodiscard]] bool is_counted_here(std::string_view router) const;
   /// Null for one that is not declared.
@@ -166,25 +173,22 @@ class ExporterGates {
   bool has_question = false;
   /// The gates have been marked for rivals at least once. Until then, doubt does not end by itself.
   bool knows_rivals = false;
+  /// The replicas that will never run again.
+  std::set<std::uint16_t> retired;
   /// Of all bequests. Whoever counts them clears it.
   std::uint64_t lost_sets = 0;
 
  private:
-  [[nodiscard]] std::size_t place_of(const Router& router) const {
-    return static_cast<std::size_t>(&router - routers_->all().data());
-  }
   void ask(Time now);
   [[nodiscard]] bool records_wait() const;
 
   std::shared_ptr<const Routers> routers_;
   /// In the order of the routers.
   std::vector<ExporterGate> gates_;
-  /// Of the gates that are gone.
-  KeptDatagrams::Decided decided_;
+  std::shared_ptr<KeptRoom> room_ = std::make_shared<KeptRoom>();
   std::map<Sender, Stranger> strangers_;
   std::uint16_t self_ = 0;
   bool is_contested_ = false;
-  bool is_crowded_ = false;
   /// While this is recent and unanswered, nothing enters the rates.
   std::optional<Time> doubted_;
   std::optional<Time> ran_;

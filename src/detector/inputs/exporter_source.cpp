@@ -57,6 +57,11 @@ Address address_of(const sockaddr_in6& sender) {
   return IN6_IS_ADDR_V4MAPPED(&sender.sin6_addr) ? ipv4_at(bytes, 12) : ipv6_at(bytes, 0);
 }
 
+/// The same in every process.
+std::uint32_t digest_of(const ExporterSocket& socket) {
+  return static_cast<std::uint32_t>(Address::ipv6(socket.address.hash(), socket.port).hash());
+}
+
 }  // namespace
 
 void try_listening(const ExporterOptions& options, bool holds_port) {
@@ -77,6 +82,7 @@ void ExporterSource::set_options(const ExporterOptions& options) {
 void ExporterSource::read(Time now, TrafficTally& tally) {
   const bool is_backlog = !std::exchange(started_, true);
   tally.gates().note_running(now);
+  tally.take_decided();
   Stamps stamps;
   for (unsigned taken = 0; taken < kMaxDatagramsPerPull; ++taken) {
     sockaddr_in6 sender{};
@@ -124,7 +130,7 @@ void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arriv
     if (header) {
       tally.gates().note_stranger(sender, options_.protocol, now);
     }
-  } else if (!header || !take({bytes, socket, arrival, *router, tally.gates().hear(sender, {header->mark, arrival})},
+  } else if (!header || !take({bytes, socket, arrival, *router, tally.gates().hear(sender, {header->mark, arrival, digest_of(socket)})},
                               now, tally)) {
     ++tally.counters().malformed;
     unreadable_count_ = unreadable_.at(now) ? unreadable_count_ + 1 : 1;

@@ -1,34 +1,15 @@
 // Dividing a router's datagrams between its old owner and its new one.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
-#include "detector/inputs/datagram_mark.hpp"
-#include "tallycast/types.hpp"
+#include "detector/inputs/streams.hpp"
 
 namespace tallycast::detector {
-
-/// Where only their times can tell, one moment's datagrams reach two replicas within this time, by their clocks.
-inline constexpr Duration kPathsDiffer = std::chrono::seconds(2);
-
-/// Datagrams with the same numbers may be this much later at the new owner.
-inline constexpr std::chrono::milliseconds kLongestLag = std::chrono::seconds(30);
-
-struct Arrived {
-  DatagramMark mark;
-  Time time;
-  friend bool operator==(const Arrived&, const Arrived&) = default;
-};
-
-/// Whether the first has a lower number, and no later clock.
-bool precedes(const DatagramMark& first, const DatagramMark& second);
-
-/// The last datagram of each stream.
-using Ends = std::map<std::uint64_t, Arrived>;
 
 /// Where an owner stopped counting.
 struct OwnerCut {
@@ -47,38 +28,66 @@ enum class Fate : std::uint8_t {
   kLeftOut,
 };
 
-/// The new owner counts only what is shown to follow the cut. It has no I/O and no clock.
+/// The new owner counts only what is shown to follow the cut. A stream here is the old owner's stream whose very end it
+/// has brought. Any other must follow every end that may be its own. It has no I/O and no clock.
 class Handover {
  public:
   /// `kept` is what the new owner has kept so far, oldest first, and `before` the last that it heard before those.
   /// `same_datagrams` is as the router is declared.
-  Handover(OwnerCut cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now);
+  Handover(const OwnerCut& cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now);
 
   /// For each datagram in the order of arrival, beginning with the kept ones.
   Fate judge(const Arrived& datagram);
   /// Whatever arrives then follows the cut.
   [[nodiscard]] bool is_over(Time time) const { return time > over_; }
+  /// Adds the ends that may still be on their way, since a further owner must not count those either.
+  void add_awaited(Ends& ends) const;
 
  private:
-  struct Stream {
-    std::optional<DatagramMark> first;
-    /// When the old owner's last datagram came here too, which shows that the two get the same numbers.
-    std::optional<Time> end_came;
-    bool is_past_end = false;
-    /// When the first came that follows the cut.
-    std::optional<Time> passed;
-    /// Several datagrams look like that one.
+  struct End {
+    Arrived last;
+    /// When that datagram came here too, which shows that the two replicas get the same numbers.
+    std::optional<Time> came;
+    /// It has been judged.
+    bool is_reached = false;
+    /// A datagram has counted without it.
+    bool is_passed = false;
+    /// Several datagrams look like it.
     bool is_ambiguous = false;
   };
+  struct Stream {
+    const End* end = nullptr;
+    Time end_came;
+    bool is_past_end = false;
+    std::optional<DatagramMark> first;
+    /// When the first came that follows the cut.
+    std::optional<Time> passed;
+  };
 
-  [[nodiscard]] Fate judge_by_time(const Arrived& datagram, const Arrived& end, const Stream& stream) const;
+  std::span<End> ends_of(std::uint64_t part);
+  /// Those that may be its own: its socket's, or else all of its part.
+  std::span<End> ends_for(const Arrived& datagram);
+  End* end_like(const Arrived& datagram);
+  void meet(End& end, const Arrived& datagram);
+  Fate judge_by_numbers(const Arrived& datagram, const Stream& stream);
+  [[nodiscard]] Fate judge_by_all(const Arrived& datagram, std::span<const End> ends, const DatagramMark& first) const;
+  /// By an end that another stream has brought.
+  static Fate judge_by_arrival(const Arrived& datagram, const Arrived& end, Time came, bool is_reached);
+  /// By one that has not come. `is_next` says that its stream's first number here follows one of the ends.
+  [[nodiscard]] Fate judge_by_time(const Arrived& datagram, const Arrived& end, const DatagramMark& first,
+                                   bool is_next) const;
 
-  OwnerCut cut_;
+  Time since_;
   bool same_datagrams_;
   Time over_;
+  Time last_there_;
   /// The router stopped sending to the old owner before it began to send here.
   bool has_turned_ = false;
-  std::map<std::uint64_t, Stream> streams_;
+  /// Some end has come here.
+  bool has_met_ = false;
+  /// By part and socket.
+  std::vector<End> ends_;
+  std::map<std::uint32_t, Stream> streams_;
 };
 
 }  // namespace tallycast::detector

@@ -120,8 +120,10 @@ void TrafficTally::count_at(const DatagramTicket& ticket, const Dating& dating, 
 
 void TrafficTally::take_decided() {
   counters_.without_template += std::exchange(gates_.lost_sets, 0);
-  for (const auto& [fate, count] : gates_.take_decided()) {
-    settle(fate, count);
+  for (const auto& [fate, counts] : gates_.take_decided()) {
+    for (const KeptCount& count : counts) {
+      settle(fate, count);
+    }
   }
 }
 
@@ -219,12 +221,10 @@ void TrafficTally::follow(const PrefixTable& table) {
   if (!table.is_confirmed()) {
     (early_ ? *early_ : early_.emplace(table)).follow(table);
   } else if (early_) {
-    gates_.each([this](const Router&, ExporterGate& gate) {
-      gate.kept().move_keys([this](Key kept_as) {
-        const std::optional<Address> address = address_of(kept_as);
-        const Key key = address ? key_of(*address) : kept_as;
-        return key == kNoKey ? std::nullopt : std::optional(key);
-      });
+    gates_.move_keys([this](Key kept_as) {
+      const std::optional<Address> address = address_of(kept_as);
+      const Key key = address ? key_of(*address) : kept_as;
+      return key == kNoKey ? std::nullopt : std::optional(key);
     });
     early_.reset();
   }
@@ -243,9 +243,7 @@ std::vector<Entry> TrafficTally::early_counts(const PrefixTable& next) {
 }
 
 void TrafficTally::move_aside(const std::function<std::optional<Key>(Key)>& move) {
-  gates_.each([&](const Router&, ExporterGate& gate) {
-    gate.kept().move_keys([&](Key key) { return address_of(key) ? key : move(key); });
-  });
+  gates_.move_keys([&](Key key) { return address_of(key) ? key : move(key); });
 }
 
 }  // namespace tallycast::detector

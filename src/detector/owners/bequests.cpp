@@ -1,7 +1,6 @@
 #include "detector/owners/bequests.hpp"
 
 #include <chrono>
-#include <ranges>
 #include <utility>
 
 namespace tallycast::detector {
@@ -14,29 +13,31 @@ constexpr Duration kSearchTakes = std::chrono::seconds(1);
 
 }  // namespace
 
-void plan_bequests(std::uint16_t id, OwnerTable& table, ExporterGates& gates) {
+void plan_bequests(std::uint16_t id, OwnerTable& table, const OwnerTable::Places& places, ExporterGates& gates) {
+  std::size_t names = 0;
+  for (const RouterHolding& holding : table.holdings) {
+    names += holding.will ? holding.will->bequest.names.size() : 0;
+  }
   gates.each([&](const Router& router, ExporterGate& gate) {
-    const auto holding = table.holdings.find(router.senders.front());
-    if (holding == table.holdings.end()) {
+    const std::vector<std::size_t>& own = places[gates.place_of(router)];
+    if (own.empty()) {
       return;
     }
-    std::optional<Will>& will = holding->second.will;
+    RouterHolding& holding = table.holdings[own.front()];
+    std::optional<Will>& will = holding.will;
     if (will && will->bequest.made == gate.estate.inherited.made) {
       will.reset();
     }
     if (!gate.estate.leaving || (will && will->bequest.made == gate.estate.leaving->made)) {
       return;
     }
-    gate.estate.heir = gate.estate.heir.value_or(holding->second.holder);
+    gate.estate.heir = gate.estate.heir.value_or(holding.holder);
     Will next{gate.estate.heir.value_or(id), *gate.estate.leaving};
     next.bequest.sets += will ? will->bequest.sets : 0;
-    std::size_t names = next.bequest.names.size();
-    for (const RouterHolding& other : std::views::values(table.holdings)) {
-      names += other.will ? other.will->bequest.names.size() : 0;
-    }
-    if (next.heir == id || names > kMostNames) {
+    if (next.heir == id || names + next.bequest.names.size() > kMostNames) {
       next.bequest.names.clear();
     }
+    names += next.bequest.names.size();
     will = std::move(next);
   });
 }
@@ -55,13 +56,15 @@ bool make_bequest(Estate& estate, Time unix_now) {
   return estate.leaving.has_value();
 }
 
-void inherit_bequests(std::uint16_t id, const OwnerTable& table, ExporterGates& gates, Time now) {
+void inherit_bequests(std::uint16_t id, const OwnerTable& table, const OwnerTable::Places& places, ExporterGates& gates,
+                      Time now) {
   gates.each([&](const Router& router, ExporterGate& gate) {
-    const auto found = table.holdings.find(router.senders.front());
-    if (found == table.holdings.end() || found->second.holder != id || !found->second.will) {
+    const std::vector<std::size_t>& found = places[gates.place_of(router)];
+    const RouterHolding* const holding = found.empty() ? nullptr : &table.holdings[found.front()];
+    if (holding == nullptr || !holding->is_held_by(id) || !holding->will) {
       return;
     }
-    const auto& [heir, bequest] = *found->second.will;
+    const auto& [heir, bequest] = *holding->will;
     if (Bequest& own = gate.estate.inherited; own.made != bequest.made) {
       // Only one replica may go by the names, and the first may have done so.
       own = {bequest.made, own.sets + bequest.sets, heir == id ? bequest.names : decltype(bequest.names)()};

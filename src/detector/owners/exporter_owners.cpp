@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "detector/config/log.hpp"
+#include "detector/owners/old_owners.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/rumour.hpp"
 #include "runtime/os/thread.hpp"
@@ -23,6 +24,9 @@ constexpr Duration kFencePoll = 500ms;
 constexpr Duration kRumourPoll = 100ms;
 /// A stop waits no longer for what it can do without. An heir that hears the router asks sooner.
 constexpr Duration kCourtesy = 5s;
+/// It begins to wait anew while the witnesses stall, or routers go on moving, but only for so long.
+constexpr Duration kLongestStall = 10s;
+constexpr Duration kLongestLending = 25s;
 
 void sleep_unless_stopped(const std::stop_token& stop, Duration length) {
   std::mutex unused;
@@ -75,8 +79,8 @@ void ExporterOwners::run(const std::stop_token& stop) {
       error = refusal.what();
     }
     std::map<Sender, std::uint16_t> holders;
-    for (const auto& [sender, holding] : ownership_->table().holdings) {
-      holders.emplace_hint(holders.end(), sender, holding.holder);
+    for (const RouterHolding& holding : ownership_->table().holdings) {
+      holders.emplace(holding.senders.front(), holding.holder);
     }
     {
       const std::scoped_lock lock(mutex_);
@@ -84,6 +88,7 @@ void ExporterOwners::run(const std::stop_token& stop) {
       known_.error.swap(error);
     }
     if (is_answered) {
+      answered_ = Clock::now();
       find_old_owners();
     }
     // A grant dates from its question, so the time that far witnesses have taken counts as rest.
@@ -147,24 +152,31 @@ Duration ExporterOwners::courtesy() const { return kCourtesy + (2 * register_of(
 void ExporterOwners::await_heirs() {
   is_to_lend_ = true;
   ask();
-  const auto is_moving = [this] {
-    bool found = false;
+  const auto count_moving = [this] {
+    std::size_t count = 0;
     with_gates([&](ExporterGates& gates, RevisionId, Time) {
       gates.each([&](const Router& router, const ExporterGate& gate) {
         const bool is_to_go = !gate.standing().is_declared || (router.owner == id_ && router.standby);
         using State = ExporterGate::State;
         const State state = gate.state();
         const bool is_passing = state == State::kHeir || state == State::kLeaving;
-        found = found || (gate.standing().heard && (is_passing || (state == State::kHolder && is_to_go)));
+        count += gate.standing().heard && (is_passing || (state == State::kHolder && is_to_go)) ? 1 : 0;
       });
     });
-    return found;
+    return count;
   };
-  for (const Time deadline = Clock::now() + courtesy(); is_moving() && Clock::now() < deadline;) {
-    std::this_thread::sleep_for(kStopPoll);
+  const Time began = Clock::now();
+  Time since = began;
+  std::size_t least = count_moving();
+  for (; least != 0 && Clock::now() < since + courtesy(); std::this_thread::sleep_for(kStopPoll)) {
+    const Time now = Clock::now();
+    const std::size_t moving = count_moving();
+    const bool stalls = now - answered_.load() > 2 * kFencePoll && now < began + kLongestStall;
+    since = stalls || (moving < least && now < began + kLongestLending) ? now : since;
+    least = std::min(least, moving);
   }
-  if (is_moving()) {
-    log({Role::kReplica, id_}, "stopping with routers that it could not pass on, so they may go uncounted");
+  if (least != 0) {
+    log({Role::kReplica, id_}, "stopping with routers that no other replica has taken yet, so they may go uncounted");
   }
 }
 
@@ -180,7 +192,7 @@ bool ExporterOwners::stop(Duration limit) {
       owes_routers = ownership_ && ownership_->owes_routers(gates);
     });
     if ((!holds_counts && !owes_routers) ||
-        Clock::now() - began > (holds_counts ? limit : std::min(limit, courtesy()))) {
+        Clock::now() - began > (holds_counts ? limit : std::min(limit, 2 * courtesy()))) {
       break;
     }
   }
@@ -194,7 +206,9 @@ bool ExporterOwners::stop(Duration limit) {
       gate.give_up();
       sets += gate.estate.unread.size() + (gate.estate.leaving ? gate.estate.leaving->sets : 0);
     });
-    tally.take_decided();
+    do {
+      tally.take_decided();
+    } while (tally.gates().room().has_decided());
     packets = tally.counters().left_out_packets - before;
   });
   if (packets > 0) {
@@ -204,7 +218,10 @@ bool ExporterOwners::stop(Duration limit) {
     log({Role::kReplica, id_},
         fmt::format("leaving out up to {} sets of flow records that wait for their template", sets));
   }
-  return !holds_counts && sets == 0;
+  if (owes_routers && sets == 0) {
+    log({Role::kReplica, id_}, "keeping routers that it could not pass on, since two witnesses do not answer");
+  }
+  return !holds_counts && !owes_routers;
 }
 
 void ExporterOwners::with_gates(const std::function<void(ExporterGates&, RevisionId, Time)>& work) {

@@ -25,10 +25,11 @@ class ExporterOwners final : private Ownership::Host {
 
   /// Once the inputs count, and the replica has started. It starts the threads when there are routers or listeners.
   void poll();
-  /// While the inputs still run. Lends routers to their standbys, and gives all moves a few seconds to end.
+  /// While the inputs still run. Lends routers to their standbys, and waits while moves get on.
   void await_heirs();
   /// Once the inputs have stopped. Counts what waits, and passes on the routers that are declared elsewhere. False if
-  /// counts still wait after `limit`, or the witnesses could not be told of records that lack their template.
+  /// counts still wait after `limit`, or the witnesses could not be told of those routers, or of records that lack their
+  /// template.
   bool stop(Duration limit);
 
   void report(const InputSnapshot& inputs, NodeReport& report) const;
@@ -55,6 +56,8 @@ class ExporterOwners final : private Ownership::Host {
   std::map<std::string, std::string> old_cells_;
   std::atomic<bool> is_to_lend_ = false;
   std::atomic<bool> is_to_stop_ = false;
+  /// When the last step ended that the witnesses answered.
+  std::atomic<Time> answered_{Time{}};
 
   /// Nobody waits for the inputs while holding it.
   mutable std::mutex mutex_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <ranges>
 #include <set>
 #include <span>
@@ -30,7 +31,7 @@ constexpr Duration kForcingTakes = kGrantLasts + kPathsDiffer;
 OwnerCut shifted(OwnerCut cut, Duration by) {
   cut.since += by;
   cut.made += by;
-  std::ranges::for_each(std::views::values(cut.ends), [by](Arrived& end) { end.time += by; });
+  std::ranges::for_each(cut.ends, [by](Arrived& end) { end.time += by; });
   return cut;
 }
 
@@ -42,21 +43,33 @@ void add_cut(std::optional<OwnerCut>& all, const OwnerCut& one) {
   }
   all->since = std::max(all->since, one.since);
   all->made = std::min(all->made, one.made);
-  for (const auto& [stream, end] : one.ends) {
-    Arrived& known = all->ends.try_emplace(stream, end).first->second;
-    known = end.time > known.time ? end : known;
-  }
+  std::ranges::copy(one.ends, std::back_inserter(all->ends));
 }
 
-void force(OwnerTable& table, RouterHolding& holding, std::uint16_t heir) {
-  ++table.forcings[holding.holder];
-  holding = {.holder = heir, .is_lent = holding.is_lent, .is_forced = true, .will = holding.will};
-}
+/// It then says only when it was made.
+void shorten(OwnerCut& cut) { cut = {std::max(cut.since, cut.made), cut.made}; }
 
 /// The replica that is to hold it.
-std::uint16_t wanted_for(const Router& router, const OwnerTable& table) {
-  const auto found = table.holdings.find(router.senders.front());
-  return found != table.holdings.end() && found->second.is_lent ? router.standby.value_or(router.owner) : router.owner;
+std::uint16_t wanted_for(const Router& router, const OwnerTable& table, std::span<const std::size_t> places) {
+  return !places.empty() && table.holdings[places.front()].is_lent ? router.standby.value_or(router.owner) : router.owner;
+}
+
+/// Whether the table has each of its senders.
+bool is_entered(const Router& router, const OwnerTable& table, std::span<const std::size_t> places) {
+  const auto is_held = [&](const Sender& sender) {
+    return std::ranges::any_of(places, [&](std::size_t at) { return std::ranges::count(table.holdings[at].senders, sender); });
+  };
+  return (!places.empty() && table.holdings[places.front()].senders == router.senders) ||
+         std::ranges::all_of(router.senders, is_held);
+}
+
+/// By holder: how many of its holdings have an heir, or have been forced from it.
+std::map<std::uint16_t, std::uint64_t> count_unanswered(const OwnerTable& table) {
+  std::map<std::uint16_t, std::uint64_t> counts = table.forcings;
+  for (const RouterHolding& holding : table.holdings) {
+    counts[holding.holder] += holding.heir ? 1 : 0;
+  }
+  return counts;
 }
 
 /// A new owner waits for the router to send to it. A standby that has ever heard the router does not, since the owner
@@ -71,45 +84,95 @@ Time listening_since(const Router& router, const ExporterGate& gate, std::uint16
 
 Duration Ownership::holder_answers() const { return kHolderAnswers + shards_.front()->travel(); }
 
+void Ownership::with_routers(
+    const std::function<void(const Routers&, RevisionId, const std::set<std::uint16_t>&)>& prepare,
+    const std::function<void(ExporterGates&, RevisionId, Time)>& work) {
+  std::shared_ptr<const Routers> routers;
+  RevisionId revision;
+  std::set<std::uint16_t> retired;
+  for (bool is_done = false;; prepare(*routers, revision, retired)) {
+    host_->with_gates([&](ExporterGates& gates, RevisionId latest, Time time) {
+      is_done = std::exchange(routers, gates.routers()) == gates.routers() && revision == latest;
+      revision = latest;
+      retired = gates.retired;
+      if (is_done) {
+        work(gates, revision, time);
+      }
+    });
+    if (is_done) {
+      return;
+    }
+  }
+}
+
+OwnerTable Ownership::planned(const OwnerTable& before) {
+  OwnerTable table;
+  Places places;
+  std::optional<RevisionId> current;
+  const auto enter = [&](const Routers& routers, RevisionId revision, const std::set<std::uint16_t>& retired) {
+    table = before;
+    current = revision >= before.revision ? std::optional(revision) : std::nullopt;
+    // Whoever comes first does this for all routers, so that replicas which start together do not queue for the cell.
+    if (current) {
+      table.enter(routers, [&](std::uint16_t holder) { return holder == id_ || retired.contains(holder); });
+    }
+    places = table.places_of(routers);
+  };
+  with_routers(enter, [&](ExporterGates& gates, RevisionId, Time time) {
+    if (current) {
+      plan(table, places, gates, time);
+    }
+    plan_bequests(id_, table, places, gates);
+  });
+  table.revision = table == before ? table.revision : current.value_or(table.revision);
+  return table;
+}
+
+void Ownership::take(const Cell& cell) {
+  if (cell == cell_) {
+    return;
+  }
+  auto before = count_unanswered(std::exchange(table_, OwnerTable::decode(cell)));
+  auto after = count_unanswered(table_);
+  cell_ = cell;
+  for (const auto old = std::exchange(heir_since_, {}); const RouterHolding& holding : table_.holdings) {
+    // A large move takes several changes, and its holder answers for as long as those go on.
+    if (const auto since = old.find(holding.senders.front());
+        since != old.end() && holding.heir == id_ && after[holding.holder] >= before[holding.holder]) {
+      heir_since_.insert(*since);
+    }
+  }
+}
+
 bool Ownership::step(Time now) {
   if (now - answered_ > kLongestGap) {
     heir_since_.clear();
   }
-  const auto table_in = [this](const Cell& cell) { return cell == cell_ ? table_ : OwnerTable::decode(cell); };
   const auto change = [&](const Cell& cell) -> std::optional<std::string> {
-    const OwnerTable before = table_in(cell);
-    OwnerTable table = before;
-    host_->with_gates([&](ExporterGates& gates, RevisionId revision, Time time) {
-      if (revision >= table.revision) {
-        plan(table, gates, time);
-        table.revision = table == before ? table.revision : revision;
-      }
-      plan_bequests(id_, table, gates);
-    });
-    return table == before ? std::nullopt : std::optional(table.encode(cell));
+    take(cell);
+    const OwnerTable table = planned(table_);
+    return table == table_ ? std::nullopt : std::optional(table.encode(cell));
   };
   rest_ = kRestInMove;
-  const std::optional<Cell> cell = shards_.front()->update(kOwnersCell, cell_, change, kOwnerCallLimit);
+  const std::optional<Cell> cell = shards_.front()->update(kOwnersCell, Cell(cell_), change, kOwnerCallLimit);
   if (!cell) {
     return false;
   }
-  table_ = table_in(*cell);
-  cell_ = *cell;
-  std::erase_if(heir_since_, [this](const auto& one) {
-    const auto found = table_.holdings.find(one.first);
-    return found == table_.holdings.end() || found->second.heir != id_;
-  });
+  take(*cell);
   rest_ = kUsualRest;
   is_forcing_ = false;
-  host_->with_gates([&](ExporterGates& gates, RevisionId revision, Time time) {
+  room_ = OwnerTable::kMostEnds - std::min(table_.ends(), OwnerTable::kMostEnds);
+  Places places;
+  const auto find_places = [&](const Routers& routers, auto&&...) { places = table_.places_of(routers); };
+  with_routers(find_places, [&](ExporterGates& gates, RevisionId revision, Time time) {
     answered_ = time;
     basis_.reset();
     gates.each([&](const Router& router, ExporterGate& gate) {
-      follow(router, gate, revision >= table_.revision, {now, time});
+      follow(router, gate, places[gates.place_of(router)], revision >= table_.revision, {now, time});
       rest_ = make_bequest(gate.estate, time + host_->unix_offset()) ? Duration{} : rest_;
     });
     if (!is_stopping_) {
-      inherit_bequests(id_, table_, gates, time);
+      inherit_bequests(id_, table_, places, gates, time);
     }
     gates.note_answer(now);
     const auto is_overdue = [&](Time since) { return time - since > holder_answers() - kGrantLasts; };
@@ -134,7 +197,7 @@ void Ownership::renew(ExporterGates& gates, const GrantBasis& basis, Time asked)
 bool Ownership::owes_routers(ExporterGates& gates) const {
   bool owes = false;
   gates.each([&](const Router& router, const ExporterGate& gate) {
-    const bool is_to_stay = router.owner == id_ && gate.standing().is_declared;
+    const bool is_to_stay = router.owner == id_ && gate.standing().is_declared && !(is_lending_ && router.standby && gate.standing().heard);
     owes = owes || !gate.estate.unread.empty() || gate.estate.leaving;
     owes = owes || gate.state() == State::kLeaving || (gate.state() == State::kHolder && !is_to_stay);
   });
@@ -149,80 +212,71 @@ void Ownership::raise_fences() {
   }
 }
 
-// Whoever comes first does this for all routers, so that replicas which start together do not queue for the cell.
-void Ownership::enter_routers(OwnerTable& table, const Routers& routers) const {
-  std::map<Sender, RouterHolding> entered;
-  for (const Router& router : routers.all()) {
-    // A new address goes with the router's others, wherever those are held.
-    std::optional<RouterHolding> usual;
-    for (const Sender& sender : router.senders) {
-      each_overlapping(table.holdings, sender, [&](const auto& entry) { usual = entry.second; });
-    }
-    for (const Sender& sender : router.senders) {
-      std::map<std::uint16_t, RouterHolding> by_holder;
-      each_overlapping(table.holdings, sender, [&](const auto& old) { by_holder[old.second.holder] = old.second; });
-      RouterHolding& holding = entered[sender] = usual.value_or(RouterHolding{.holder = router.owner});
-      holding.will.reset();
-      // Several holders of what is now one sender could not agree on a cut.
-      for (const RouterHolding& old : std::views::values(by_holder)) {
-        holding = old;
-        if (by_holder.size() > 1) {
-          force(table, holding, router.owner);
-        }
+std::size_t Ownership::make_room(OwnerTable& table, const Places& places, ExporterGates& gates, Time now) const {
+  if (table.ends() > OwnerTable::kMostEnds / 2) {
+    for (RouterHolding& holding : table.holdings) {
+      if (holding.cut && now + host_->unix_offset() > holding.cut->made + kLongestLag) {
+        shorten(*holding.cut);
       }
     }
+    // Once a holder has its cut, the ends serve only if it restarts.
+    gates.each([&](const Router& router, const ExporterGate& gate) {
+      for (const std::size_t place : places[gates.place_of(router)]) {
+        RouterHolding& holding = table.holdings[place];
+        if (holding.is_held_by(id_) && holding.cut && gate.cuts_had.contains(holding.cut->made)) {
+          shorten(*holding.cut);
+        }
+      }
+    });
   }
-  // Only its holder can say that it has stopped counting a router that is no longer declared.
-  for (const auto& [sender, holding] : table.holdings) {
-    if (holding.holder != id_ && routers.find(sender) == nullptr) {
-      entered.emplace(sender, holding);
-    }
-  }
-  table.holdings = std::move(entered);
+  return OwnerTable::kMostEnds - std::min(table.ends(), OwnerTable::kMostEnds);
 }
 
-void Ownership::plan(OwnerTable& table, ExporterGates& gates, Time now) const {
-  enter_routers(table, *gates.routers());
+void Ownership::plan(OwnerTable& table, const Places& places, ExporterGates& gates, Time now) const {
+  std::size_t room = make_room(table, places, gates, now);
   gates.each([&](const Router& router, const ExporterGate& gate) {
-    const bool is_ready = gate.state() == State::kHolder || gate.state() == State::kForcing ||
-                          listening_since(router, gate, id_) <= now - (is_stopping_ ? 0s : kHeirListens);
-    const bool is_lent = is_to_be_lent(router, table.holdings.at(router.senders.front()));
-    std::ranges::for_each(router.senders, [&](const Sender& sender) { table.holdings.at(sender).is_lent = is_lent; });
-    const std::uint16_t wanted = wanted_for(router, table);
-    for (const Sender& sender : router.senders) {
-      RouterHolding& holding = table.holdings.at(sender);
-      const auto since = heir_since_.find(sender);
+    const std::vector<std::size_t>& own = places[gates.place_of(router)];
+    const bool is_lent = is_to_be_lent(router, table.holdings[own.front()]);
+    std::ranges::for_each(own, [&](std::size_t place) { table.holdings[place].is_lent = is_lent; });
+    const std::uint16_t wanted = wanted_for(router, table, own);
+    for (const std::size_t place : own) {
+      RouterHolding& holding = table.holdings[place];
       if (holding.heir != wanted) {
         holding.heir.reset();
       }
-      if (holding.holder == id_) {
+      if (holding.is_held_by(id_)) {
         // A cut that the gate has not had shows that another replica has held the router meanwhile.
         if (!holding.cut || gate.cuts_had.contains(holding.cut->made)) {
-          plan_as_holder(holding, wanted, gate, now);
+          plan_as_holder(holding, wanted, gate, room, now);
         }
       } else if (wanted != id_) {
         continue;
-      } else if (!holding.heir || since == heir_since_.end()) {
+      } else if (holding.is_vacant) {
+        holding.is_vacant = is_stopping_ || (router.owner != id_ && !gate.standing().heard);
+        holding.holder = holding.is_vacant ? holding.holder : id_;
+      } else if (const auto since = heir_since_.find(holding.senders.front());
+                 !holding.heir || since == heir_since_.end()) {
+        const bool is_ready = gate.state() == State::kHolder || gate.state() == State::kForcing ||
+                              listening_since(router, gate, id_) <= now - (is_stopping_ ? 0s : kHeirListens);
         holding.heir = is_ready ? std::optional(id_) : std::nullopt;
       } else if (now - since->second > holder_answers()) {
-        force(table, holding, id_);
+        table.force(holding, id_);
       }
     }
   });
 }
 
-// A loan that nobody has taken up ends, since a standby that is down would have to be forced away.
 bool Ownership::is_to_be_lent(const Router& router, const RouterHolding& holding) const {
   if (!router.standby) {
     return false;
   }
   if (router.owner == id_) {
-    return is_lending_ && (holding.holder == id_ ? !is_stopping_ : holding.is_lent);
+    return is_lending_ && (holding.holder == id_ || holding.is_lent);
   }
   return holding.is_lent && !(router.standby == id_ && is_stopping_);
 }
 
-void Ownership::plan_as_holder(RouterHolding& holding, std::uint16_t wanted, const ExporterGate& gate, Time now) const {
+void Ownership::plan_as_holder(RouterHolding& holding, std::uint16_t wanted, const ExporterGate& gate, std::size_t& room, Time now) const {
   if (holding.cut && now + host_->unix_offset() > holding.cut->made + kLongestLag) {
     holding.cut.reset();
   }
@@ -233,40 +287,45 @@ void Ownership::plan_as_holder(RouterHolding& holding, std::uint16_t wanted, con
       holding.cut = shifted({.since = fenced_->second + kGrantLasts, .made = now}, host_->unix_offset());
     }
   } else if (gate.state() == State::kLeaving && wanted != id_ && (holding.heir || is_stopping_)) {
-    holding = {.holder = wanted,
+    OwnerCut cut = shifted(gate.cut(), host_->unix_offset());
+    // Another replica's move may have taken the room since this one stopped counting. Its heir keeps what comes.
+    if (cut.ends.size() > room && !is_stopping_) {
+      return;
+    }
+    if (cut.ends.size() > room) {
+      shorten(cut);
+    }
+    room -= cut.ends.size();
+    holding = {.senders = std::move(holding.senders),
+               .holder = wanted,
                .is_lent = holding.is_lent,
-               .cut = shifted(gate.cut(), host_->unix_offset()),
+               .is_vacant = !holding.heir,
+               .cut = std::move(cut),
                .will = holding.will};
   }
 }
 
-void Ownership::follow(const Router& router, ExporterGate& gate, bool is_current, Period step) {
-  std::vector<const Entry*> own;
-  bool has_other_holder = false;
-  bool is_unknown = false;
-  for (const Sender& sender : router.senders) {
-    is_unknown = is_unknown || (is_current && !table_.holdings.contains(sender));
-    each_overlapping(table_.holdings, sender, [&](const auto& entry) {
-      const RouterHolding& holding = entry.second;
-      has_other_holder = has_other_holder || holding.holder != id_;
-      if (holding.holder == id_) {
-        own.push_back(&entry);
-      } else if (holding.heir == id_) {
-        heir_since_.try_emplace(entry.first, step.to);
-      }
-    });
+void Ownership::follow(const Router& router, ExporterGate& gate, std::span<const std::size_t> places, bool is_current,
+                       Period step) {
+  Holdings own;
+  for (const std::size_t place : places) {
+    if (const RouterHolding& holding = table_.holdings[place]; holding.is_held_by(id_)) {
+      own.push_back(&holding);
+    } else if (holding.heir == id_) {
+      heir_since_.try_emplace(holding.senders.front(), step.to);
+    }
   }
-  const bool is_declared = wanted_for(router, table_) == id_;
+  const bool is_declared = wanted_for(router, table_, places) == id_;
   gate.declare(is_declared, step.to);
-  if (is_unknown) {
+  if (is_current && !is_entered(router, table_, places)) {
     // It was declared during this step.
     rest_ = {};
-  } else if (own.empty() || (has_other_holder && !is_current)) {
+  } else if (own.empty() || (own.size() < places.size() && !is_current)) {
     gate.yield(step.from);
     rest_ = is_declared && gate.standing().heard ? std::min(rest_, kRestInMove) : rest_;
-  } else if (std::ranges::any_of(own, [](const Entry* entry) { return entry->second.is_forced; })) {
+  } else if (std::ranges::any_of(own, &RouterHolding::is_forced)) {
     // It cannot pass the router on yet, so an heir will force it away in turn.
-    const bool has_heir = std::ranges::any_of(own, [](const Entry* entry) { return entry->second.heir.has_value(); });
+    const bool has_heir = std::ranges::any_of(own, [](const RouterHolding* one) { return one->heir.has_value(); });
     gate.force(has_heir ? gate.standing().confirmed : step.from);
     is_forcing_ = true;
     rest_ = std::min(rest_, kRestInMove);
@@ -275,14 +334,14 @@ void Ownership::follow(const Router& router, ExporterGate& gate, bool is_current
   }
 }
 
-void Ownership::hold(const Router& router, std::span<const Entry* const> own, ExporterGate& gate, bool is_current,
+void Ownership::hold(const Router& router, const Holdings& own, ExporterGate& gate, bool is_current,
                      Period step) {
   const bool is_declared = gate.standing().is_declared;
   std::optional<OwnerCut> cut;
   bool has_heir = false;
   std::set<Time> cuts;
-  for (const Entry* const entry : own) {
-    const RouterHolding& holding = entry->second;
+  for (const RouterHolding* const one : own) {
+    const RouterHolding& holding = *one;
     has_heir = has_heir || holding.heir;
     if (holding.cut && cuts.insert(holding.cut->made).second && !gate.cuts_had.contains(holding.cut->made)) {
       add_cut(cut, shifted(*holding.cut, -host_->unix_offset()));
@@ -294,12 +353,17 @@ void Ownership::hold(const Router& router, std::span<const Entry* const> own, Ex
   if (cut || gate.state() != State::kLeaving || (!is_asked && cell_.version != left_at_)) {
     gate.hold(router, cut, step.from);
   }
-  if (is_asked && gate.state() == State::kHolder && gate.kept().size() == 0) {
+  // It goes on counting until the table has room for its cut.
+  const bool has_room = gate.streams() <= room_;
+  if (is_asked && gate.state() == State::kHolder && gate.kept().empty() && (has_room || is_stopping_)) {
     gate.leave(step.to);
   }
+  room_ -= gate.state() == State::kLeaving && has_room ? gate.streams() : 0;
   TALLYCAST_ASSERT(gate.state() == State::kHolder || gate.state() == State::kLeaving);
   if (is_asked && gate.state() == State::kLeaving) {
     left_at_ = cell_.version;
+    rest_ = has_room ? Duration{} : std::min(rest_, kRestInMove);
+  } else if (cut && room_ < OwnerTable::kMostEnds / 2) {
     rest_ = {};
   } else if (!is_declared) {
     rest_ = std::min(rest_, 2 * kRestInMove);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -23,6 +24,7 @@ namespace tallycast::detector {
 /// 3. That one counts what follows the cut.
 ///
 /// An owner that stops cleanly lends the router to its standby by the same steps, and takes it back when it starts.
+/// Where no heir has asked by then, it leaves the router *vacant*, for whichever of the two comes first.
 /// If the holder does not answer, the heir takes the router, raises the fences, and waits until the old grant has run
 /// out. It leaves out what came until then. This has no clock, and no I/O but the registers. For one thread.
 class Ownership {
@@ -62,14 +64,25 @@ class Ownership {
   [[nodiscard]] bool owes_routers(ExporterGates& gates) const;
 
  private:
-  using Entry = std::pair<const Sender, RouterHolding>;
+  using Places = OwnerTable::Places;
+  using Holdings = std::vector<const RouterHolding*>;
 
-  void plan(OwnerTable& table, ExporterGates& gates, Time now) const;
-  void enter_routers(OwnerTable& table, const Routers& routers) const;
+  /// Runs `work` within with_gates(), and `prepare` just before it, for the same routers. The inputs wait only for the
+  /// second, which must take little time for each router.
+  void with_routers(const std::function<void(const Routers&, RevisionId, const std::set<std::uint16_t>&)>& prepare,
+                    const std::function<void(ExporterGates&, RevisionId, Time)>& work);
+  [[nodiscard]] OwnerTable planned(const OwnerTable& before);
+  void plan(OwnerTable& table, const Places& places, ExporterGates& gates, Time now) const;
+  /// Shortens the cuts that are least needed, and gives the room for further ends.
+  std::size_t make_room(OwnerTable& table, const Places& places, ExporterGates& gates, Time now) const;
   [[nodiscard]] bool is_to_be_lent(const Router& router, const RouterHolding& holding) const;
-  void plan_as_holder(RouterHolding& holding, std::uint16_t wanted, const ExporterGate& gate, Time now) const;
-  void hold(const Router& router, std::span<const Entry* const> own, ExporterGate& gate, bool is_current, Period step);
-  void follow(const Router& router, ExporterGate& gate, bool is_current, Period step);
+  void plan_as_holder(RouterHolding& holding, std::uint16_t wanted, const ExporterGate& gate, std::size_t& room,
+                      Time now) const;
+  /// Takes the new table, and notes who has passed routers on.
+  void take(const Cell& cell);
+  void follow(const Router& router, ExporterGate& gate, std::span<const std::size_t> places, bool is_current,
+              Period step);
+  void hold(const Router& router, const Holdings& own, ExporterGate& gate, bool is_current, Period step);
   [[nodiscard]] Duration holder_answers() const;
   void raise_fences();
 
@@ -81,8 +94,11 @@ class Ownership {
   OwnerTable table_;
   std::optional<GrantBasis> basis_;
   Time answered_;
-  /// Since when the table has shown this replica as the heir, with the witnesses answering throughout.
+  /// By first sender: since when the table has shown this replica as the heir, with the witnesses answering
+  /// throughout, and the holder passing nothing on.
   std::map<Sender, Time> heir_since_;
+  /// For the ends of the gates that begin to leave in this step.
+  std::size_t room_ = 0;
   /// The forcings that all fences have, and since when.
   std::optional<std::pair<Forcings, Time>> fenced_;
   /// The latest version of the cell on which a release may have been tried.

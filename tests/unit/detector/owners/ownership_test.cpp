@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "detector/owners/old_owners.hpp"
 #include "unit/detector/owners/router_world.hpp"
 
 namespace tallycast::detector::owners_test {
@@ -517,39 +518,16 @@ TEST_F(Owners, SetsThatAnOwnerCouldNotReadAreLeftToOneReplicaAndOnlyIfTheyWereIt
     ASSERT_THAT(estate(0).inherited.names, testing::IsEmpty());
   }
   EXPECT_EQ(nodes[0].gates.lost_sets, 4U);
-  EXPECT_FALSE(nodes[0].ownership->table().holdings.begin()->second.will);
-}
-
-TEST(KeptDatagrams, PastTheirLimitAPileCountsWholeOrIsLeftOutWhole) {
-  for (const std::uint32_t last_of_old : {0U, 5U}) {
-    KeptDatagrams kept;
-    std::shared_ptr<KeptDatagram> unread;
-    for (std::uint32_t number = 1; number <= 20; ++number) {
-      const auto one = kept.add({{.number = number}, Time(1s * number)});
-      one->add({.key = Key(number), .counts = {1, 1}});
-      unread = number == 3 ? one : unread;
-    }
-    for (int piled = 0; piled < 10; ++piled) {
-      kept.pile_up_oldest();
-    }
-    KeptDatagrams::Decided decided;
-    kept.decide([&](const auto& one) { return one.mark.number > last_of_old ? Fate::kCounted : Fate::kOthers; },
-                decided);
-    ASSERT_EQ(decided.size(), 20);
-    const Fate of_pile = last_of_old == 0 ? Fate::kCounted : Fate::kLeftOut;
-    for (const auto& [fate, count] : decided) {
-      EXPECT_EQ(fate, raw(count.key) <= 10 ? of_pile : Fate::kCounted);
-    }
-    EXPECT_EQ(unread->self().fate, of_pile);
-  }
+  EXPECT_FALSE(nodes[0].ownership->table().holdings.front().will);
 }
 
 TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
-  const OwnerCut cut{Time(1s), Time(2s), {{7, {{7, 8, 9, 10}, Time(3s)}}}};
+  const OwnerCut cut{Time(1s), Time(2s), {{{7, 8, 9, 10}, Time(3s), 11}}};
   const OwnerTable table{
       {1, 2},
-      {{{Address::ipv4(1)}, {.holder = 3, .heir = 0, .cut = cut, .will = Will{3, {Time(4s), 5, {6, 6, UINT64_MAX}}}}},
-       {{Address::ipv6(1, 2), Address::ipv4(0)}, {.is_lent = true, .is_forced = true}}},
+      {{.senders = {{Address::ipv4(1)}}, .holder = 3, .heir = 0, .cut = cut, .will = Will{3, {Time(4s), 5, {6, 6, UINT64_MAX}}}},
+       {.senders = {{Address::ipv6(1, 2), Address::ipv4(0)}, {Address::ipv4(2), Address::ipv4(0)}, {Address::ipv4(3)}},
+        .is_lent = true, .is_forced = true, .is_vacant = true}},
       {{3, 4}}};
   Cell cell{.history = ClusterId{5}};
   cell.value = table.encode(cell);
@@ -559,6 +537,11 @@ TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
   for (const char* const value : {"{", "[]", R"({"version":2})", R"({"version":1,"forcings":[],"routers":7})"}) {
     EXPECT_THROW(OwnerTable::decode({.value = value}), Error) << value;
   }
+  for (std::size_t size = 1; size < cell.value.size(); ++size) {
+    EXPECT_THROW(OwnerTable::decode({.value = cell.value.substr(0, size)}), Error) << size;
+  }
+  ++cell.value.front();
+  EXPECT_THROW(OwnerTable::decode(cell), Error);
 }
 
 TEST(OwnerTable, NamesTheOwnerThatEarlierReleasesStored) {

@@ -84,6 +84,7 @@ struct Packet {
 /// With one sample.
 struct Datagram {
   Sender sender;
+  std::uint32_t socket = 0;
   DatagramMark mark;
   std::size_t packet = 0;
   std::uint32_t input = kBorderPort;
@@ -95,12 +96,18 @@ struct Router {
     /// By replica. Only the first is used if the router numbers its datagrams once for all.
     std::array<std::uint32_t, kReplicas> numbers{};
   };
+  /// How its cards differ: each is a part of its own, or all are probes that share one.
+  enum class Cards : std::uint8_t { kParts, kPorts, kAddresses };
 
   void reboot(Time now, Duration uptime = {}) { std::ranges::fill(cards, Card{now - uptime}); }
 
   detector::Router declared;
   std::set<std::uint16_t> sends_to;
   std::vector<Card> cards{1};
+  Cards cards_are = Cards::kParts;
+  bool has_port_for_each_replica = false;
+  bool has_port_for_each_datagram = false;
+  bool has_parts_for_each_replica = false;
   bool numbers_apart = false;
   /// It reads its clock for each replica, a millisecond later each time.
   bool restamps = false;
@@ -145,9 +152,7 @@ class Node final : public Ownership::Host {
 
   void kill() {
     gates.each([](const auto&, ExporterGate& gate) { gate.give_up(); });
-    for (const auto& [fate, count] : gates.take_decided()) {
-      packets_->at(raw(count.key)).is_excused = true;
-    }
+    take_decided([](Fate, Packet& packet) { packet.is_excused = true; });
     gates = {};
     ownership.reset();
   }
@@ -209,9 +214,7 @@ class Node final : public Ownership::Host {
 
   void with_gates(const std::function<void(ExporterGates&, RevisionId, Time)>& work) override {
     work(gates, {1, revision_}, *now_);
-    for (const auto& [fate, count] : gates.take_decided()) {
-      settle(fate, packets_->at(raw(count.key)));
-    }
+    take_decided([this](Fate fate, Packet& packet) { settle(fate, packet); });
   }
   [[nodiscard]] Duration unix_offset() const override { return 1'800'000'000s + skew; }
 
@@ -229,6 +232,14 @@ class Node final : public Ownership::Host {
   bool is_stopping = false;
 
  private:
+  void take_decided(const std::function<void(Fate, Packet&)>& take) {
+    while (gates.room().has_decided()) {
+      for (const auto& [fate, counts] : gates.take_decided()) {
+        std::ranges::for_each(counts, [&, of_all = fate](auto& one) { take(of_all, packets_->at(raw(one.key))); });
+      }
+    }
+  }
+
   void settle(Fate fate, Packet& packet) const {
     packet.story += fmt::format(" At {}, replica {} gave it fate {}.", now_->time_since_epoch() / 1ms, id_, raw(fate));
     packet.counted += fate == Fate::kCounted ? 1 : 0;
@@ -241,15 +252,15 @@ class Node final : public Ownership::Host {
       return;
     }
     const State state = state_of(*router);
-    const DatagramTicket ticket = gates.hear(datagram.sender, {datagram.mark, arrival});
+    const DatagramTicket ticket = gates.hear(datagram.sender, {datagram.mark, arrival, datagram.socket});
     const Passage passage{.way = MeasuredWay::kArrival, .input = datagram.input};
     if (border_.judge(passage, router->measuring, arrival).share == Border::Share::kNone) {
       return;
     }
     Packet& packet = packets_->at(datagram.packet);
-    packet.story += fmt::format(" At {}, replica {} in state {} heard number {} of stream {} of router {}.",
+    packet.story += fmt::format(" At {}, replica {} in state {} heard number {} of part {} from socket {} of router {}.",
                                 arrival.time_since_epoch() / 1ms, id_, raw(state), datagram.mark.number,
-                                datagram.mark.stream, router->name);
+                                datagram.mark.stream, datagram.socket, router->name);
     packet.signalled += ticket.signals && ticket.is_timed && hears_switches ? 1 : 0;
     packet.is_owed = packet.is_owed || state == State::kForcing ||
                      (state == State::kHolder && (ticket.kept || ticket.fate != Fate::kOthers));
@@ -352,11 +363,15 @@ class World {
     card.numbers[0] += router.numbers_apart ? 0 : 1;
     for (const std::uint16_t id : router.sends_to) {
       const auto uptime_ms = static_cast<std::uint32_t>(((now - card.start) / 1ms) + (router.restamps ? id : 0));
-      const DatagramMark mark{nth, router.numbers_apart ? ++card.numbers.at(id) : card.numbers[0],
+      const std::size_t part = (router.cards_are == Router::Cards::kParts ? nth : 0) + (router.has_parts_for_each_replica ? 10'000U * id : 0);
+      const std::size_t port = router.has_port_for_each_datagram ? 100'000 + packet : router.cards_are == Router::Cards::kParts ? 0 : nth;
+      const auto socket = static_cast<std::uint32_t>((port * 4) + (router.has_port_for_each_replica ? id : 0));
+      const DatagramMark mark{part, router.numbers_apart ? ++card.numbers.at(id) : card.numbers[0],
                               uptime_ms / router.tick_ms * router.tick_ms, static_cast<std::uint32_t>(packet)};
-      const Sender sender = router.declared.senders.front();
+      const std::vector<Sender>& senders = router.declared.senders;
+      const Sender sender = router.cards_are == Router::Cards::kAddresses ? senders.at(nth) : senders.front();
       if (const std::optional<Duration> more = roughness(id)) {
-        nodes[id].path.emplace(now + nodes[id].delay + *more, Datagram{sender, mark, packet, input});
+        nodes[id].path.emplace(now + nodes[id].delay + *more, Datagram{sender, socket, mark, packet, input});
       }
     }
   }
