@@ -12,7 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static detector::TrafficTally tally{detector::Matcher(table), adder};
   // So little that it often runs out.
   constexpr std::size_t kPool = 2048;
-  detector::FlowMemory memory{kPool, kPool};
+  detector::FlowMemory memory{{kPool}, {kPool}};
   tallycast::Time now{std::chrono::hours(1)};
   {
     // The size chooses among the declarations.
@@ -58,7 +58,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       std::abort();
     }
   });
-  if (memory.for_templates != kPool || memory.for_waiting != kPool) {
+  if (memory.for_templates.left != kPool || memory.for_waiting.left != kPool) {
     std::abort();
   }
   return 0;

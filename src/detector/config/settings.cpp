@@ -300,20 +300,23 @@ std::vector<std::string> Settings::input_digests() const {
   return digests;
 }
 
-std::vector<std::string> Settings::interfaces_beside(std::uint16_t id) const {
+HostInterfaces Settings::interfaces_beside(std::uint16_t id) const {
   std::optional<OwnAddresses> own;
   const auto is_beside = [&](std::uint32_t other) {
     const NodeSpec& replica = cluster.replicas[other];
     return !replica.retired &&
            (other == id || (own ? *own : own.emplace()).contain(HostPort::parse(replica.address).socket_address()));
   };
-  std::vector<std::string> names;
+  HostInterfaces beside;
   for (const InputSpec& input : inputs) {
     if (!input.interface.empty() && std::ranges::any_of(input.replicas, is_beside)) {
-      names.push_back(input.interface);
+      beside.names.push_back(input.interface);
+      if (input.inside.tunnel != Tunnel::kNone) {
+        beside.insides.emplace(input.interface, input.inside.tunnel);
+      }
     }
   }
-  return names;
+  return beside;
 }
 
 void Settings::require_detector() const {

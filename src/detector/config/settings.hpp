@@ -97,7 +97,7 @@ struct Settings {
   /// False for a cluster whose replicas are other programs, which embed the library. It has no prefixes or rules.
   [[nodiscard]] bool detects() const { return !prefix_file.empty(); }
   /// The interfaces that are read on the host of this replica.
-  [[nodiscard]] std::vector<std::string> interfaces_beside(std::uint16_t id) const;
+  [[nodiscard]] HostInterfaces interfaces_beside(std::uint16_t id) const;
   /// For each replica, by id, a digest of the inputs that it reads.
   [[nodiscard]] std::vector<std::string> input_digests() const;
   /// Throws Error unless it detects.

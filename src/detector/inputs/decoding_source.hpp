@@ -1,6 +1,8 @@
 // A listener that has one decoder for each declared router that it has heard.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -69,9 +71,21 @@ class DecodingSource : public ExporterSource {
 
   void add_troubles(Time now, std::vector<InputTrouble>& troubles) const final {
     add_unreadable(now, troubles);
-    for (const Decoder& decoder : counted()) {
-      if (troubles.size() < kMostTroubles) {
-        decoder.add_troubles(now, troubles);
+    std::vector<InputTrouble> all;
+    std::ranges::for_each(counted(), [&](const Decoder& one) { one.add_troubles(now, all); });
+    // Only the sentences are limited, and for each kind apart, so that no router's note hides another's blindness.
+    std::map<std::pair<std::string_view, bool>, std::size_t> counts;
+    for (InputTrouble& trouble : all) {
+      if (++counts[{trouble.cause, trouble.blinds}] <= kMostTroubles) {
+        troubles.push_back(std::move(trouble));
+      }
+    }
+    for (const auto& [kind, count] : counts) {
+      if (const auto [cause, blinds] = kind; count > kMostTroubles) {
+        troubles.push_back(
+            {cause,
+             fmt::format("{} more routers have {}.", count - kMostTroubles, cause.empty() ? "such notes" : cause),
+             blinds});
       }
     }
   }

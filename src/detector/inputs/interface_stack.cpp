@@ -65,6 +65,18 @@ std::set<std::uint32_t> reached_from(std::uint32_t index, const Uppers& uppers) 
   return reached;
 }
 
+/// The host's tunnels of this kind whose packets may come by that interface.
+std::vector<std::uint32_t> tunnels_over(std::uint32_t port, Tunnel kind) {
+  std::vector<std::uint32_t> tunnels;
+  visit_links([&](const LinkState& link) {
+    if (link.ends(kind)) {
+      tunnels.push_back(link.index);
+    }
+  });
+  std::erase_if(tunnels, [port](std::uint32_t tunnel) { return !way_to(tunnel).possible.contains(port); });
+  return tunnels;
+}
+
 }  // namespace
 
 std::set<std::uint32_t> stack_of(std::uint32_t index) { return reached_from(index, ask_for_lowers()); }
@@ -124,10 +136,15 @@ std::vector<std::string> StackWatch::joined() {
   return interface_names(added);
 }
 
-std::string overlap_among(std::span<const std::string> interfaces) {
+std::string overlap_among(std::span<const std::string> interfaces, const std::map<std::string, Tunnel>& insides) {
   const Uppers uppers = interfaces.size() > 1 ? ask_for_uppers() : Uppers();
   for (const std::string& lower : interfaces) {
-    const std::set<std::uint32_t> reached = reached_from(interface_index(lower), uppers);
+    std::set<std::uint32_t> reached = reached_from(interface_index(lower), uppers);
+    if (const auto inside = insides.find(lower); inside != insides.end() && interfaces.size() > 1) {
+      for (const std::uint32_t tunnel : tunnels_over(interface_index(lower), inside->second)) {
+        reached.merge(reached_from(tunnel, uppers));
+      }
+    }
     for (const std::string& upper : interfaces) {
       if (&upper != &lower && reached.contains(interface_index(upper))) {
         return fmt::format("{} receives the packets of {}, and both are inputs, so each would be counted twice", upper,
@@ -137,5 +154,7 @@ std::string overlap_among(std::span<const std::string> interfaces) {
   }
   return {};
 }
+
+std::string HostInterfaces::overlap() const { return overlap_among(names, insides); }
 
 }  // namespace tallycast::detector

@@ -100,6 +100,13 @@ std::optional<std::uint32_t> LinkState::underlay() const {
                                       : attribute(attributes, IFLA_LINK));
 }
 
+bool LinkState::ends(Tunnel tunnel) const {
+  const std::string_view kind = kind_of(*this);
+  const std::string_view name = kTunnelNames.at(raw(tunnel));
+  // Such as "ip6gretap" and "ip6erspan".
+  return tunnel != Tunnel::kNone && kind.find(name) != std::string_view::npos;
+}
+
 std::uint16_t LinkState::vlan() const {
   return kind_of(*this) == "vlan"
              ? number_in<std::uint16_t>(attribute(attributes_in(info_of(*this, IFLA_INFO_DATA)), IFLA_VLAN_ID))

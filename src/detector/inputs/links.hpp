@@ -9,6 +9,7 @@
 #include <string>
 
 #include "detector/packets/bytes.hpp"
+#include "detector/packets/packet.hpp"
 #include "runtime/os/descriptor.hpp"
 
 namespace tallycast::detector {
@@ -30,6 +31,8 @@ struct LinkState {
   [[nodiscard]] std::uint32_t parent() const;
   /// For a tunnel that ends in this network, the interface that it names for its outer packets, or zero for any.
   [[nodiscard]] std::optional<std::uint32_t> underlay() const;
+  /// Whether it is the end of a tunnel of that kind.
+  [[nodiscard]] bool ends(Tunnel tunnel) const;
   /// Zero unless it is a VLAN.
   [[nodiscard]] std::uint16_t vlan() const;
 };

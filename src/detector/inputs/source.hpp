@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -162,8 +163,18 @@ std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& in
                                        std::function<bool(const std::string&)> is_read = {},
                                        CaptureWay way = CaptureWay::kAuto);
 
+/// The interfaces that one host's replicas read.
+struct HostInterfaces {
+  std::vector<std::string> names;
+  /// The kind of tunnel that an input looks inside, for those that have one.
+  std::map<std::string, Tunnel> insides;
+
+  /// As overlap_among().
+  [[nodiscard]] std::string overlap() const;
+};
+
 /// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
-std::string overlap_among(std::span<const std::string> interfaces);
+std::string overlap_among(std::span<const std::string> interfaces, const std::map<std::string, Tunnel>& insides = {});
 
 struct ExporterOptions {
   ExportProtocol protocol = ExportProtocol::kSflow;

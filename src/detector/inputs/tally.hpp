@@ -80,9 +80,10 @@ struct Dating {
 
   /// For a packet whose time is known.
   static Dating at(Time time) { return {std::chrono::floor<Grain>(time), std::chrono::floor<Grain>(time)}; }
-  /// Clock starts with the host, and an interval that began before then has no time.
+  /// Clock starts with the host, so `from` may be negative. It is kept off zero, which stands for no time.
   static Dating between(Time from, Time to) {
-    return from < Time{Grain{1}} ? Dating{} : Dating{std::chrono::floor<Grain>(from), std::chrono::ceil<Grain>(to)};
+    const Time begin = std::chrono::floor<Grain>(from);
+    return {begin == Time{} ? begin - Grain{1} : begin, std::chrono::ceil<Grain>(to)};
   }
 
  private:

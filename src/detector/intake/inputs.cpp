@@ -134,7 +134,7 @@ void Inputs::set(const Settings& settings) {
     return;
   }
   end_offers(Clock::now());
-  const std::vector<std::string> read_before = std::exchange(host_interfaces_, settings.interfaces_beside(id_));
+  const std::vector<std::string> read_before = std::exchange(host_interfaces_, settings.interfaces_beside(id_)).names;
   std::vector<InputSpec> added = live_inputs(settings, id_);
   declare(settings);
   for (const auto& [place, old] : std::exchange(live_, {})) {
@@ -221,7 +221,7 @@ void Inputs::try_out(const Settings& settings) const {
       throw Error(fmt::format("its host has no interface {}", input.interface));
     }
     const Descriptor probe(checked(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "capturing needs CAP_NET_RAW"));
-    if (std::string overlap = overlap_among(settings.interfaces_beside(id_)); !overlap.empty()) {
+    if (std::string overlap = settings.interfaces_beside(id_).overlap(); !overlap.empty()) {
       throw Error(overlap);
     }
   }
@@ -453,7 +453,7 @@ void Inputs::close(std::size_t place) {
 }
 
 bool Inputs::offer(std::size_t place, const std::string& interface) try {
-  const std::ptrdiff_t heirs = count_overlaps(interface, host_interfaces_);
+  const std::ptrdiff_t heirs = count_overlaps(interface, host_interfaces_.names);
   const auto let_go = [this, place](const InterfaceOffer::Tell& tell) {
     const std::scoped_lock lock(mutex_);
     if (const std::optional<Duration> stamp = sources_[place] ? tell() : std::nullopt) {
@@ -510,6 +510,11 @@ void Inputs::reopen(std::size_t place, const InputSpec& input, bool has_lapsed) 
   if (stamp) {
     source->begin_at(*stamp, is_seamless);
     takeovers_end_ = std::max(takeovers_end_, begins);
+  } else if (const std::scoped_lock lock(mutex_); sources_[place] && is_reading_) {
+    // The old capture may still be recording too.
+    const Duration now = wall_clock();
+    sources_[place]->end_at(now);
+    source->begin_at(now, false);
   }
   replace(place, std::move(source));
 }
@@ -517,7 +522,7 @@ void Inputs::reopen(std::size_t place, const InputSpec& input, bool has_lapsed) 
 void Inputs::tend() {
   next_tending_ = Clock::now() + kTendingInterval;
   const auto is_interface = [](const auto& one) { return !one.second.interface.empty(); };
-  const std::string overlap = std::ranges::any_of(live_, is_interface) ? overlap_among(host_interfaces_) : "";
+  const std::string overlap = std::ranges::any_of(live_, is_interface) ? host_interfaces_.overlap() : "";
   for (const auto& [place, input] : live_) {
     std::unique_lock lock(mutex_);
     const bool is_lost = !sources_[place] || sources_[place]->lost();

@@ -146,7 +146,7 @@ class Inputs {
   /// For the interfaces among them, from before the first pull until after the last.
   std::map<std::size_t, Descriptor> claims_;
   /// Those of all replicas on this host.
-  std::vector<std::string> host_interfaces_;
+  HostInterfaces host_interfaces_;
   Time next_tending_;
   Time takeovers_end_;
   bool is_stopped_ = false;

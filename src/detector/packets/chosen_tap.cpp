@@ -30,6 +30,9 @@ std::string ChosenTap::try_hook(const TappedPort& port, Tunnel tunnel, Hook hook
   if (!port.is_ethernet()) {
     return "its frames have no Ethernet header";
   }
+  if (hook == Hook::kXdp && port.merges_before_xdp()) {
+    return "XDP cannot count a guest's merged packets";
+  }
   auto buffers = std::make_unique<RecordBuffers>(index_, tunnel, hook);
   buffers_ = buffers.get();
   tap_ = std::move(buffers);

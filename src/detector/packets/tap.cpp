@@ -44,13 +44,24 @@ bool TappedPort::is_gone() const {
   return ::getsockname(socket(), reinterpret_cast<sockaddr*>(&port), &size) == 0 && port.sll_ifindex < 0;
 }
 
+void TappedPort::ask_driver(void* question) const {
+  ifreq request{};
+  request.ifr_data = static_cast<char*>(question);
+  if (::if_indextoname(index_, request.ifr_name) != nullptr) {
+    ::ioctl(socket(), SIOCETHTOOL, &request);
+  }
+}
+
 std::uint32_t TappedPort::queues() const {
   ethtool_channels channels{.cmd = ETHTOOL_GCHANNELS};
-  ifreq request{};
-  request.ifr_data = reinterpret_cast<char*>(&channels);
-  const bool is_known =
-      ::if_indextoname(index_, request.ifr_name) != nullptr && ::ioctl(socket(), SIOCETHTOOL, &request) == 0;
-  return is_known ? std::max(channels.rx_count + channels.combined_count, 1U) : 1;
+  ask_driver(&channels);
+  return std::max(channels.rx_count + channels.combined_count, 1U);
+}
+
+bool TappedPort::merges_before_xdp() const {
+  ethtool_drvinfo info{.cmd = ETHTOOL_GDRVINFO};
+  ask_driver(&info);
+  return std::string_view(info.driver) == "tun";
 }
 
 void Tap::look_for_cut(const Packet& packet) {

@@ -28,12 +28,16 @@ class TappedPort {
   [[nodiscard]] bool is_gone() const;
   /// Those in which it receives. One if its driver does not say.
   [[nodiscard]] std::uint32_t queues() const;
+  /// Whether it is a guest's tap, whose driver gives XDP merged packets with no sign of that.
+  [[nodiscard]] bool merges_before_xdp() const;
   [[nodiscard]] std::uint32_t index() const { return index_; }
   [[nodiscard]] bool is_ethernet() const { return is_ethernet_; }
   [[nodiscard]] int socket() const { return socket_.fd(); }
 
  private:
   [[noreturn]] void refuse(std::string_view cause) const;
+  /// Fills in one of ethtool's structures, or leaves it as it is.
+  void ask_driver(void* question) const;
 
   std::string name_;
   std::uint32_t index_;

@@ -20,19 +20,23 @@ static_assert(raw(kCount) <= 64);
 
 /// By IANA's numbers, which NetFlow 9 shares.
 constexpr auto kElements = std::to_array<std::pair<std::uint16_t, Element>>({
-    {1, kBytes},          {2, kPackets},        {4, kProtocol},         {6, kTcpFlags},       {7, kSourcePort},
-    {8, kSourceV4},       {10, kInput},         {11, kDestinationPort}, {12, kDestinationV4}, {14, kOutput},
-    {21, kEndUptime},     {22, kStartUptime},   {23, kBytesOut},        {24, kPacketsOut},    {27, kSourceV6},
-    {28, kDestinationV6}, {34, kOneIn},         {48, kSampler},         {50, kSamplerOneIn},  {61, kDirection},
-    {84, kSamplerName},   {86, kOtherPackets},  {88, kFragmentOffset},  {104, kFrameSection}, {130, kExporter},
-    {131, kExporter},     {138, kPoint},        {141, kLineCard},       {143, kMeter},        {144, kExporter},
-    {145, kTemplate},     {149, kDomain},       {150, kStartSeconds},   {151, kEndSeconds},   {152, kStartMs},
-    {153, kEndMs},        {154, kStartNtp},     {155, kEndNtp},         {156, kStartNtp},     {157, kEndNtp},
-    {158, kStartAgeUs},   {160, kBootMs},       {197, kFragmentFlags},  {224, kIpSize},       {298, kOtherPackets},
-    {301, kChain},        {302, kSampler},      {305, kTaken},          {306, kSkipped},      {304, kAlgorithm},
-    {309, kSampleSize},   {310, kPopulation},   {311, kProbability},    {312, kFrameSize},    {313, kIpSection},
-    {315, kFrameSection}, {323, kSeenMs},       {324, kSeenNtp},        {325, kSeenNtp},      {390, kFlowAlgorithm},
-    {396, kFlowsTaken},   {397, kFlowsSkipped}, {409, kSectionOffset},
+    {1, kBytes},          {2, kPackets},           {4, kProtocol},        {6, kTcpFlags},
+    {7, kSourcePort},     {8, kSourceV4},          {10, kInput},          {11, kDestinationPort},
+    {12, kDestinationV4}, {14, kOutput},           {21, kEndUptime},      {22, kStartUptime},
+    {23, kBytesOut},      {24, kPacketsOut},       {27, kSourceV6},       {28, kDestinationV6},
+    {34, kOneIn},         {48, kSampler},          {50, kSamplerOneIn},   {61, kDirection},
+    {84, kSamplerName},   {86, kOtherPackets},     {88, kFragmentOffset}, {104, kFrameSection},
+    {130, kExporter},     {131, kExporter},        {138, kPoint},         {141, kLineCard},
+    {143, kMeter},        {144, kExporter},        {145, kTemplate},      {149, kDomain},
+    {150, kStartSeconds}, {151, kEndSeconds},      {152, kStartMs},       {153, kEndMs},
+    {154, kStartNtp},     {155, kEndNtp},          {156, kStartNtp},      {157, kEndNtp},
+    {158, kStartAgeUs},   {160, kBootMs},          {197, kFragmentFlags}, {224, kIpSize},
+    {298, kOtherPackets}, {301, kChain},           {302, kSampler},       {305, kTaken},
+    {306, kSkipped},      {304, kAlgorithm},       {309, kSampleSize},    {310, kPopulation},
+    {311, kProbability},  {312, kFrameSize},       {313, kIpSection},     {315, kFrameSection},
+    {323, kSeenMs},       {324, kSeenNtp},         {325, kSeenNtp},       {390, kFlowAlgorithm},
+    {396, kFlowsTaken},   {397, kFlowsSkipped},    {409, kSectionOffset}, {314, kOtherSection},
+    {316, kOtherSection}, {317, kLabelledSection},
 });
 
 Element element_of(std::uint16_t number) {

@@ -37,6 +37,10 @@ enum class Element : std::uint8_t {
   kFrameSize,
   kIpSection,
   kIpSize,
+  /// What follows a packet's MPLS labels.
+  kLabelledSection,
+  /// A part of a packet that has no address.
+  kOtherSection,
   kSectionOffset,
   kInput,
   kOutput,

@@ -34,7 +34,7 @@ struct DecodedFlows {
 class FlowDecoder {
  public:
   /// The pools are as Quota's. One counts bytes, and the other sessions. The declaration must outlive it.
-  FlowDecoder(const Measuring& declared, std::size_t& bytes, std::size_t& sessions)
+  FlowDecoder(const Measuring& declared, QuotaPool& bytes, QuotaPool& sessions)
       : declared_(&declared), sessions_(sessions), definitions_(bytes) {}
 
   /// For each datagram but a copy. `port` is the UDP port that sent it. The result points into the bytes that were

@@ -68,7 +68,7 @@ class FlowDefinitions {
   using History = std::span<const Version>;
 
   /// `pool` is as Quota's.
-  explicit FlowDefinitions(std::size_t& pool) : quota_(kMostBytes, pool) {}
+  explicit FlowDefinitions(QuotaPool& pool) : quota_(kMostBytes, pool) {}
 
   /// It ends every History.
   void define(const Name& name, const Value& value, const FlowOrigin& origin);

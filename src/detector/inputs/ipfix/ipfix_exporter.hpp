@@ -23,13 +23,13 @@ namespace tallycast::detector {
 
 /// What all exporters of one input share.
 struct FlowMemory {
-  /// The bytes that are left to them.
-  std::size_t for_templates = std::size_t{64} << 20U;
-  std::size_t for_waiting = std::size_t{64} << 20U;
-  std::size_t for_spares = std::size_t{64} << 20U;
+  /// In bytes. Only declared addresses have an exporter, so the declarations bound what is their own.
+  QuotaPool for_templates{.own = FlowDefinitions::kMostBytes};
+  QuotaPool for_waiting{.left = std::size_t{64} << 20U, .own = std::size_t{64} << 10U};
+  QuotaPool for_spares = for_waiting;
   /// How many more of these they may have, beyond one each.
-  std::size_t domains = std::size_t{1} << 17U;
-  std::size_t sessions = std::size_t{1} << 17U;
+  QuotaPool domains{.left = std::size_t{1} << 17U, .own = 63};
+  QuotaPool sessions{.left = std::size_t{1} << 17U, .own = 127};
   /// The datagrams that have been read, each with its sender.
   RecentHashes<bool> read;
 };

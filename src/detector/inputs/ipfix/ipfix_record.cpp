@@ -142,7 +142,7 @@ FlowParts RecordCursor::parts() const {
 }
 
 FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) const {
-  const bool has_section = has(kFrameSection) || has(kIpSection);
+  const bool has_section = has(kFrameSection) || has(kIpSection) || has(kLabelledSection);
   const std::optional<Counts> counted = counts();
   FlowRecord record;
   record.packet = has_section ? from_section() : from_fields();
@@ -156,8 +156,8 @@ FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) c
   if (counted && record.packet.kind == Packet::Kind::kIp) {
     spread(*counted, record.packet);
   } else if (!has_section) {
-    // Counts with no address hide traffic, and so does an address with no counts.
-    const bool hides = counted || record.packet.kind == Packet::Kind::kIp;
+    // Counts with no address hide traffic, and so does an address with no counts, or a sample with no header.
+    const bool hides = counted || has(kOtherSection) || record.packet.kind == Packet::Kind::kIp;
     record.packet = {.kind = hides ? Packet::Kind::kMalformed : Packet::Kind::kNotIp};
   }
   if (record.packet.kind == Packet::Kind::kMalformed) {
@@ -199,17 +199,19 @@ std::optional<FlowRecord> RecordCursor::reverse_flow(const FlowHeader& header, s
   for (const Element element : kOfBothWays) {
     share(element, element);
   }
-  for (const Element element : {kInput, kOutput, kDirection}) {
-    other.values_.at(raw(element)) = bytes(element);
+  // Unless they state their own ports, answers come by the one at which their flow left. A probe names only one.
+  for (const Element element : {kInput, kOutput}) {
+    other.values_.at(raw(element)) = other.number(element) != 0 ? other.bytes(element) : Bytes{};
   }
+  share(kInput, has(kOutput) ? kOutput : kInput);
+  share(kOutput, kInput);
+  other.values_[raw(kDirection)] = bytes(kDirection);
   FlowRecord record = other.flow(header, boot_ms);
   record.is_reverse = true;
-  // Answers come by the port at which their flow left, and pass the point of measuring in the other direction.
-  if (Passage& passage = record.passage; passage.input != record.output) {
-    std::swap(passage.input, record.output);
-    if (passage.way != MeasuredWay::kUnshown) {
-      passage.way = passage.way == MeasuredWay::kArrival ? MeasuredWay::kDeparture : MeasuredWay::kArrival;
-    }
+  // They pass the point of measuring in the other direction.
+  if (MeasuredWay& measured = record.passage.way;
+      number(kInput) != number(kOutput) && measured != MeasuredWay::kUnshown) {
+    measured = measured == MeasuredWay::kArrival ? MeasuredWay::kDeparture : MeasuredWay::kArrival;
   }
   return record.packet.kind == Packet::Kind::kNotIp ? std::nullopt : std::optional(record);
 }
@@ -221,7 +223,7 @@ Packet RecordCursor::from_section() const {
   const bool is_frame = has(kFrameSection);
   const auto size = saturated<std::uint16_t>(number(is_frame ? kFrameSize : kIpSize));
   Packet packet = is_frame ? parse_packet(Link::kEthernet, bytes(kFrameSection), size)
-                           : parse_packet(Link::kRawIp, bytes(kIpSection), size);
+                           : parse_packet(Link::kRawIp, bytes(has(kIpSection) ? kIpSection : kLabelledSection), size);
   if (size == 0) {
     packet.assume_stated_length();
   }

@@ -9,18 +9,29 @@ namespace tallycast::detector {
 namespace {
 
 constexpr std::size_t kMostRuns = 16;
+/// No router numbers more records than this in a millisecond.
+constexpr std::int64_t kFastestExport = 1000;
+/// A longer step is one back.
+constexpr std::uint32_t kLongestStep = INT32_MAX;
 
 }  // namespace
 
 FlowSequence::Run& FlowSequence::run_of(const FlowHeader& header, std::uint16_t port) {
   const auto distance = [&](const Run& run) {
     const std::uint32_t ahead = header.sequence - run.number;
+    const std::uint32_t behind = run.number - header.sequence;
+    const std::int64_t passed_ms = header.unix_ms - run.unix_ms;
+    if (run.port != port) {
+      return UINT32_MAX;
+    }
+    if (ahead <= std::clamp<std::int64_t>(kLargestGap + (passed_ms * kFastestExport), kLargestGap, kLongestStep)) {
+      return ahead == run.size ? 0 : ahead;
+    }
     // A lower number with a later time is a restart.
-    const std::uint32_t behind = header.unix_ms <= run.unix_ms ? run.number - header.sequence : UINT32_MAX;
-    return run.port != port ? UINT32_MAX : std::min(ahead == run.size ? 0 : ahead, behind);
+    return passed_ms <= 0 && behind <= kLargestGap ? behind : UINT32_MAX;
   };
   if (const auto best = std::ranges::min_element(runs_, {}, distance);
-      best != runs_.end() && distance(*best) <= kLargestGap) {
+      best != runs_.end() && distance(*best) != UINT32_MAX) {
     runs_.splice(runs_.begin(), runs_, best);
   } else {
     runs_.push_front({.port = port, .number = header.sequence});
@@ -34,7 +45,7 @@ void FlowSequence::add(const FlowHeader& header, std::uint16_t port, std::option
   Run& run = run_of(header, port);
   const std::optional<std::uint32_t> size = header.version == kNetflow9 ? 1 : records;
   const std::uint32_t step = header.sequence - run.number;
-  if (step > kLargestGap) {
+  if (step > kLongestStep) {
     run.awaited -= std::min(run.awaited, size.value_or(run.awaited));
     return;
   }

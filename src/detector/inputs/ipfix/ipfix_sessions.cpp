@@ -85,7 +85,7 @@ bool FlowOrigin::may_borrow(const FlowSession& lender, std::uint64_t stated) con
 }
 
 // The first session needs no room.
-FlowSessions::FlowSessions(std::size_t& pool) : quota_(kMostSessions - 1, pool) {}
+FlowSessions::FlowSessions(QuotaPool& pool) : quota_(kMostSessions - 1, pool) {}
 
 std::shared_ptr<FlowSession> FlowSessions::session_of(const FlowHeader& header, std::uint16_t port) {
   const std::pair name(header.version, header.domain);

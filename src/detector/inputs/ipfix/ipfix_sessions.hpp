@@ -104,7 +104,7 @@ struct FlowOrigin {
 class FlowSessions {
  public:
   /// `pool` is as Quota's, and counts sessions.
-  explicit FlowSessions(std::size_t& pool);
+  explicit FlowSessions(QuotaPool& pool);
 
   /// For each datagram but a copy, before it is read. `port` is the UDP port that sent it.
   FlowOrigin begin(const FlowMessage& message, std::uint16_t port);

@@ -65,8 +65,8 @@ class RouterSurvey {
 
   Time until_;
   Measuring undeclared_;
-  std::size_t bytes_left_ = std::size_t{16} << 20U;
-  std::size_t sessions_left_ = 16'384;
+  QuotaPool bytes_left_{.left = std::size_t{16} << 20U};
+  QuotaPool sessions_left_{.left = 16'384};
   std::size_t ports_left_ = kMostPorts;
   std::map<std::pair<ExportProtocol, Sender>, Heard> heard_;
   Time next_clearing_;

@@ -89,6 +89,25 @@ TEST_P(Interface, ReadsOneWithNoLinkHeader) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{1000, 1}));
 }
 
+TEST_F(OnVeth, AGuestsMergedPacketsCountSinglyEvenIfXdpIsAskedFor) {
+  const Descriptor guest(::open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+  ifreq request{.ifr_ifrn = {"guest"}};
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  if (guest.fd() < 0 || ::ioctl(guest.fd(), TUNSETIFF, &request) != 0) {
+    GTEST_SKIP() << "the kernel has no tun";
+  }
+  ASSERT_TRUE(ip({"set", "guest", "addrgenmode", "none"}) && ip({"set", "guest", "up"}));
+  const auto source = open_interface("guest", {}, false, {}, CaptureWay::kXdp);
+  source->pull(Clock::now(), meter.tally());
+  // The offload header asks for TCP segments of 20 bytes.
+  const Buffer merged = join({{1, 1, 54, 0, 20, 0, 34, 0, 16, 0},
+                              {2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 8, 0},
+                              carrying("192.0.2.1", 6, join({Buffer(12), {0x50}, Buffer(7 + (50 * 20))}))});
+  ASSERT_GT(::write(guest.fd(), merged.data(), merged.size()), 0);
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.total("192.0.2.0/24").packets != 0; }));
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 50U);
+}
+
 TEST_P(Interface, GoesByALongAlternativeNameAndIsStillOneInterface) {
   const std::string name = "mirror-of-the-border-router";
   ASSERT_TRUE(ip({"property", "add", "dev", "near", "altname", name}));

@@ -38,8 +38,8 @@ class IpfixDecoder : public testing::Test {
   Time now{1000s + 300ms};
   FlowRouter router;
   std::uint16_t port = 1;
-  std::size_t pool = 4 * FlowDefinitions::kMostBytes;
-  std::size_t sessions = 100;
+  QuotaPool pool{4 * FlowDefinitions::kMostBytes};
+  QuotaPool sessions{100};
   Measuring declared;
   FlowDecoder decoder{declared, pool, sessions};
   Buffer bytes;
@@ -170,10 +170,10 @@ TEST_F(IpfixDecoder, RefusesDamagedSets) {
 
 TEST_F(IpfixDecoder, EndlessTemplatesTakeBoundedMemoryAndSpareTheOneInUse) {
   decode({router.templates()});
-  const std::size_t before = pool;
+  const std::size_t before = pool.left;
   for (std::uint16_t id = 300; id < 20'000; ++id) {
     ASSERT_EQ(decode({router.define(id, {{1, 4}}), router.records({{}})}).value().records.size(), 1U);
-    ASSERT_LE(before - pool, FlowDefinitions::kMostBytes);
+    ASSERT_LE(before - pool.left, FlowDefinitions::kMostBytes);
   }
   EXPECT_EQ(decode({FlowRouter::set(300, {words({1})})}).value().unread.size(), 1U);
 }

@@ -77,6 +77,7 @@ TEST_F(Flows, OtherWaysToNumberDatagramsAreNoLoss) {
 }
 
 TEST_F(Flows, RecordsWaitForTheirTemplateAndCountAtTheLeastRateUntilTheirOwnComes) {
+  memory.for_waiting.own = 0;
   declare_sampled();
   send({flow(3)});
   EXPECT_THAT(causes(now), ElementsAre("ipfix_no_template"));
@@ -88,7 +89,7 @@ TEST_F(Flows, RecordsWaitForTheirTemplateAndCountAtTheLeastRateUntilTheirOwnCome
   EXPECT_EQ(packets(), 700U);
   EXPECT_EQ(last_interval(), Period{});
   EXPECT_THAT(causes(now), IsEmpty());
-  EXPECT_EQ(memory.for_waiting, FlowMemory().for_waiting);
+  EXPECT_EQ(memory.for_waiting.left, FlowMemory().for_waiting.left);
 }
 
 TEST_F(Flows, TheDeclaredRateHoldsUntilTheRouterStatesALowerOne) {
@@ -163,7 +164,7 @@ TEST_F(Flows, EachHalfOfABiflowCountsOnceForItsOwnDestination) {
 }
 
 TEST_F(Flows, WhatWaitsIsBoundedAndCountedWhenItIsGivenUp) {
-  memory.for_waiting = 2000;
+  memory.for_waiting = {.left = 2000};
   for (int nth = 0; nth < 50; ++nth) {
     send({flow(1)});
   }
@@ -177,7 +178,7 @@ TEST_F(Flows, WhatWaitsIsBoundedAndCountedWhenItIsGivenUp) {
   send({router.templates(), flow(1)});
   sweep(now + 2h);
   EXPECT_EQ(meter.counters().without_rate, 1U);
-  EXPECT_EQ(memory.for_waiting, 2000U);
+  EXPECT_EQ(memory.for_waiting.left, 2000U);
 }
 
 TEST_F(Flows, WhatWaitedForItsTemplateHasTheFateOfItsOwnDatagram) {

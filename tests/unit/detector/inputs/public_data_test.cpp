@@ -88,7 +88,7 @@ class PublicData : public testing::Test {
   /// Sorted lines, one for each record: its destination, bytes, packets, sampling rate, and the age of its start in
   /// milliseconds.
   [[nodiscard]] std::string flows(const std::string& file) const {
-    std::size_t pool = FlowDefinitions::kMostBytes;
+    QuotaPool pool{FlowDefinitions::kMostBytes};
     const Measuring declared;
     FlowDecoder decoder(declared, pool, pool);
     std::multiset<std::string> lines;
@@ -214,7 +214,7 @@ TEST_F(PublicData, EveryFlowExporterCountsItsArrivalsUnderItsDraft) {
     const std::string drafted = survey.findings(kFlowsStart).at(0).proposal.keys.at("sampling");
 
     Collector collector("0.0.0.0/0\n::/0");
-    std::size_t pool = FlowDefinitions::kMostBytes;
+    QuotaPool pool{FlowDefinitions::kMostBytes};
     FlowDecoder decoder(collector.declared, pool, pool);
     StatedRate rates;
     Counts expected;

@@ -12,6 +12,7 @@
 #include <future>
 
 #include "detector/intake/inputs.hpp"
+#include "detector/packets/record_buffers.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
 
@@ -145,6 +146,44 @@ TEST_F(StackedInputs, BothReplicasThenSaySoThoughTheirAddressesDiffer) {
   for (const std::uint16_t id : {0, 1}) {
     ASSERT_TRUE(eventually([&] { return testing::Value(troubles(id), HasSubstr("input_twice")); }));
   }
+}
+
+TEST_F(StackedInputs, ATunnelOverlapsItsPortOnlyIfThatInputLooksInsideSuchTunnels) {
+  if (!ip("link add wrapped type vxlan id 7 dev near0 dstport 4789 nolearning")) {
+    GTEST_SKIP() << "the kernel has no VXLAN";
+  }
+  const auto trial = [&](const std::string& port, Tunnel inside) {
+    return [this, port, inside] {
+      Settings settings{.cluster = cluster};
+      settings.inputs = {{.replicas = {0}, .interface = "wrapped"},
+                         {.replicas = {1}, .interface = port, .inside = {inside}}};
+      inputs.at(0)->try_out(settings);
+    };
+  };
+  EXPECT_THAT(trial("near0", Tunnel::kVxlan),
+              testing::ThrowsMessage<Error>(HasSubstr("wrapped receives the packets of near0")));
+  EXPECT_NO_THROW(trial("near0", Tunnel::kNone)());
+  EXPECT_NO_THROW(trial("near0", Tunnel::kGre)());
+  EXPECT_NO_THROW(trial("near1", Tunnel::kVxlan)());
+}
+
+TEST_F(StackedInputs, NoFrameCountsTwiceWhileAReaderMovesIntoXdp) {
+  Settings settings{.cluster = cluster};
+  settings.inputs = {{.replicas = {0}, .interface = "near0", .capture = CaptureWay::kXdp}};
+  std::optional<RecordBuffers> other;
+  try {
+    other.emplace(::if_nametoindex("near0"), Tunnel::kNone, Hook::kXdp);
+  } catch (const Error& error) {
+    GTEST_SKIP() << "needs XDP: " << error.what();
+  }
+  inputs.at(0)->set(settings);
+  inputs.at(0)->use(table, {});
+  start_sending(1);
+  other.reset();
+  ASSERT_TRUE(eventually([&] { return !testing::Value(troubles(0), HasSubstr("XDP")); }));
+  const std::uint64_t frames = counted();
+  EXPECT_LE(frames, sent);
+  EXPECT_GE(frames, 200U);
 }
 
 TEST_F(StackedInputs, EachFrameCountsOnceWhileTwoPortsGiveWayToTheirBridge) {

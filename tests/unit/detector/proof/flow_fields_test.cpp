@@ -25,7 +25,7 @@ constexpr FlowRouter::Field kTo{11, 2, 80};
 Packet flow_with(FlowRouter::Fields fields, std::uint64_t packets = 10'000) {
   fields.insert(fields.end(), {{12, 4, 0xC000'0201}, {1, 4, 100 * packets}, {2, 4, packets}});
   FlowRouter router;
-  std::size_t pool = FlowDefinitions::kMostBytes;
+  QuotaPool pool{FlowDefinitions::kMostBytes};
   const auto bytes = router.datagram(kNow, {router.whole(300, fields)});
   return FlowDecoder(Measuring{}, pool, pool).decode(parse_ipfix(bytes).value(), 0).records.at(0).packet;
 }
