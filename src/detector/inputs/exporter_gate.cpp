@@ -214,7 +214,13 @@ void ExporterGates::ask(Time now) {
 void ExporterGates::note_running(Time now) {
   if (ran_ && now - *ran_ > kPause) {
     ask(now);
-    each([this](const Router& router, ExporterGate& gate) { router.standby == self_ ? gate.doubt() : void(); });
+    each([this](const Router& router, ExporterGate& gate) {
+      // Its owner may have signalled the backlog, having heard nothing of a stand-in meanwhile.
+      gate.set_rivals_know(router.owner == self_ ? Time{} : Time::max());
+      if (router.standby == self_) {
+        gate.doubt();
+      }
+    });
   }
   ran_ = std::max(now, ran_.value_or(now));
   if (now - swept_ >= kSweepInterval) {

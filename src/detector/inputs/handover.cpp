@@ -99,8 +99,13 @@ Fate Handover::judge(const Arrived& datagram) {
   const Time time = datagram.time;
   const std::span<End> ends = ends_for(datagram);
   if (ends.empty()) {
-    // The router may name its parts anew for each collector.
-    return time < (has_met_ || same_datagrams_ ? since_ : last_there_) + kPathsDiffer ? Fate::kLeftOut : Fate::kCounted;
+    // Unless an end has come, the router may name its parts anew for each collector.
+    const bool has_same_parts = has_met_ || same_datagrams_;
+    if (time < (has_same_parts ? since_ : last_there_) + kPathsDiffer) {
+      return Fate::kLeftOut;
+    }
+    are_all_passed_ = are_all_passed_ || !has_same_parts;
+    return Fate::kCounted;
   }
   End* const same = end_like(datagram);
   if (same != nullptr && datagram.mark.number != 0) {
@@ -108,6 +113,7 @@ Fate Handover::judge(const Arrived& datagram) {
   }
   Stream& stream = streams_[datagram.stream];
   stream.first = stream.first.value_or(datagram.mark);
+  Socket& socket = sockets_.try_emplace({datagram.mark.stream, datagram.socket}, Socket{datagram.mark}).first->second;
   if (same != nullptr && !same->is_ambiguous && (datagram.mark.number != 0 || time == same->came)) {
     same->is_reached = true;
     stream.is_past_end = stream.is_past_end || same == stream.end;
@@ -116,14 +122,15 @@ Fate Handover::judge(const Arrived& datagram) {
   if (time < since_) {
     return Fate::kLeftOut;
   }
+  Fate fate = Fate::kCounted;
   if (stream.end != nullptr && !stream.end->is_ambiguous) {
-    return judge_by_numbers(datagram, stream);
+    fate = judge_by_numbers(datagram, stream);
+  } else if (!socket.passed || time <= *socket.passed + kPathsDiffer) {
+    const bool has_own_ends = ends.front().last.socket == datagram.socket;
+    fate = judge_by_all(datagram, ends, has_own_ends ? socket.first : stream.first.value_or(datagram.mark));
   }
-  // A lower number is by now a restart.
-  const bool is_long_past = stream.passed && time > *stream.passed + kPathsDiffer;
-  const Fate fate = is_long_past ? Fate::kCounted : judge_by_all(datagram, ends, stream.first.value_or(datagram.mark));
-  if (fate == Fate::kCounted && !stream.passed) {
-    stream.passed = time;
+  if (fate == Fate::kCounted && !socket.passed) {
+    socket.passed = time;
     std::ranges::for_each(ends, [](End& end) { end.is_passed = true; });
   }
   return fate;
@@ -141,7 +148,7 @@ Fate Handover::judge_by_numbers(const Arrived& datagram, const Stream& stream) {
                                           : goes_on_from(datagram.mark, end.mark, kMostOvertaken) &&
                                                 is_of_same_run(datagram, {end.mark, stream.end_came});
   const auto may_be_later_end = [&](const End& other) {
-    return !other.came && may_lag(datagram, other.last) &&
+    return !other.came && other.last.time + kPathsDiffer >= end.time && may_lag(datagram, other.last) &&
            (other.last.socket == end.socket || is_of_same_run(other.last, end));
   };
   return follows && std::ranges::none_of(ends_of(end.mark.stream), may_be_later_end) ? Fate::kCounted : Fate::kLeftOut;
@@ -196,7 +203,7 @@ Fate Handover::judge_by_time(const Arrived& datagram, const Arrived& end, const 
 
 void Handover::add_awaited(Ends& ends) const {
   for (const End& end : ends_) {
-    if (!end.came && !end.is_passed) {
+    if (!end.came && !end.is_passed && !are_all_passed_) {
       ends.push_back(end.last);
     }
   }

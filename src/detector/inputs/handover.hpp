@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "detector/inputs/streams.hpp"
@@ -60,7 +61,10 @@ class Handover {
     Time end_came;
     bool is_past_end = false;
     std::optional<DatagramMark> first;
-    /// When the first came that follows the cut.
+  };
+  struct Socket {
+    DatagramMark first;
+    /// When the first came that follows the cut. Soon after, a lower number is a restart.
     std::optional<Time> passed;
   };
 
@@ -85,9 +89,12 @@ class Handover {
   bool has_turned_ = false;
   /// Some end has come here.
   bool has_met_ = false;
+  bool are_all_passed_ = false;
   /// By part and socket.
   std::vector<End> ends_;
   std::map<std::uint32_t, Stream> streams_;
+  /// By part and socket.
+  std::map<std::pair<std::uint64_t, std::uint32_t>, Socket> sockets_;
 };
 
 }  // namespace tallycast::detector

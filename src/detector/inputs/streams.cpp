@@ -25,11 +25,12 @@ std::int32_t distance_from(const Arrived& end, const Arrived& datagram) {
                                                                                              : kApart;
   }
   if (ahead >= 0) {
-    return ahead <= kFurthest ? ahead : kApart;
+    // Of several that it continues, such as a life that has ended and the next, the one that was heard last wins.
+    return ahead <= kFurthest ? std::max(ahead, step) : kApart;
   }
   const bool is_overtaken = ahead >= -kFurthestBehind * step && precedes(datagram.mark, end.mark) &&
                             datagram.time - end.time < kOvertakingLasts;
-  return is_overtaken ? 1 - ahead : kApart;
+  return is_overtaken ? step - ahead : kApart;
 }
 
 }  // namespace

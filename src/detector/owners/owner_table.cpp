@@ -24,8 +24,8 @@ class TableFields {
 
   void operator()(auto& table) {
     (*io_)(table.revision.generation, table.revision.number);
-    each<std::pair<std::uint16_t, std::uint64_t>>(table.forcings, [this](auto& one) { (*io_)(one.first, one.second); });
-    each<RouterHolding>(table.holdings, [this](auto& one) { holding(one); });
+    each<std::pair<std::uint16_t, std::uint64_t>>(table.forcings, [&](auto& one) { (*io_)(one.first, one.second); });
+    each<RouterHolding>(table.holdings, [&](auto& one) { holding(one); });
   }
 
  private:
@@ -84,26 +84,26 @@ class TableFields {
       address(sender.from);
       if (number(sender.agent != agent)) {
         agent = sender.agent;
-        if_any(agent, [this](auto& one) { address(one); });
+        if_any(agent, [&](auto& one) { address(one); });
       }
       if constexpr (kReads) {
         sender.agent = agent;
       }
     });
     (*io_)(holding.holder, holding.is_lent, holding.is_forced, holding.is_vacant);
-    if_any(holding.heir, [this](auto& heir) { (*io_)(heir); });
-    if_any(holding.cut, [this](auto& cut) {
+    if_any(holding.heir, [&](auto& heir) { (*io_)(heir); });
+    if_any(holding.cut, [&](auto& cut) {
       time(cut.since);
       time(cut.made);
-      each<Arrived>(cut.ends, [this](auto& end) {
+      each<Arrived>(cut.ends, [&](auto& end) {
         (*io_)(U48(end.mark.stream), end.mark.number, end.mark.clock_ms, end.mark.print, end.socket);
         time(end.time);
       });
     });
-    if_any(holding.will, [this](auto& will) {
+    if_any(holding.will, [&](auto& will) {
       (*io_)(will.heir, will.bequest.sets);
       time(will.bequest.made);
-      each<std::uint64_t>(will.bequest.names, [this](auto& name) { (*io_)(name); });
+      each<std::uint64_t>(will.bequest.names, [&](auto& name) { (*io_)(name); });
     });
   }
 

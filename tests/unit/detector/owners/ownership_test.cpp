@@ -160,6 +160,60 @@ TEST_P(Move, IsExactIfTheRouterLeavesItsOwnerWhileTheWitnessesAreAway) {
   expect_each_once();
 }
 
+/// Three probes share a sub-agent. They started within two seconds, and their numbers are close.
+class Probes : public Owners, public testing::WithParamInterface<std::tuple<Router::Cards, bool, Duration>> {
+ protected:
+  void SetUp() override {
+    std::tie(router().cards_are, router().has_port_for_each_replica, nodes[1].delay) = GetParam();
+    const Time start = router().cards.front().start;
+    router().cards = {{start - 900ms, {6000}}, {start - 1500ms, {5000}}, {start, {5500}}};
+    router().declared.senders.insert(router().declared.senders.end(), {{Address::ipv4(1)}, {Address::ipv4(2)}});
+    apply();
+    run(10s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Routers, Probes,
+                         testing::Combine(testing::Values(Router::Cards::kPorts, Router::Cards::kAddresses,
+                                                          Router::Cards::kBehindRelay),
+                                          testing::Bool(), testing::Values(0s, 8s)));
+
+TEST_P(Probes, MoveExactlyIfTheySendToBoth) {
+  router().sends_to = {0, 1};
+  move(1);
+  run(20s);
+  EXPECT_EQ(state(0), State::kOthers);
+  expect_each_once();
+}
+
+TEST_P(Probes, CountOnceOrAreReportedIfTheyTurn) {
+  declare_same_datagrams();
+  move(1);
+  run(1s);
+  router().sends_to = {1};
+  run(20s);
+  const bool are_apart = router().cards_are != Router::Cards::kBehindRelay && !router().has_port_for_each_replica;
+  EXPECT_LE(expect_once_or_reported(), are_apart ? 0s : 2s);
+}
+
+TEST_F(Owners, AMoveIsExactThoughTheRouterTakesANewPortForEachDatagram) {
+  router().has_port_for_each_datagram = true;
+  router().sends_to = {0, 1};
+  run(20s);
+  move(1);
+  run(10s);
+  expect_each_once();
+}
+
+TEST_F(Owners, ARouterThatNamesItsPartsAnewForEachReplicaCountsOnceOrIsReported) {
+  router().has_parts_for_each_replica = true;
+  router().sends_to = {0, 1};
+  run(5s);
+  move(1);
+  run(10s);
+  EXPECT_LE(expect_once_or_reported(), 2s);
+}
+
 TEST_F(Owners, AMoveIsExactWhicheverReplicaGetsTheRevisionLate) {
   router().sends_to = {0, 1};
   for (const std::uint16_t owner : {1, 0, 1, 0}) {
@@ -376,6 +430,37 @@ TEST_F(Owners, AStandbyTakesARouterThatSendsNoBatchDuringTheStop) {
     nodes[0].start();
   }
   expect_each_once();
+}
+
+TEST_F(Owners, AStandbyThatStallsThroughTheStopTakesTheRouterWhenItWakesAndNothingIsLost) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  run(5s);
+  nodes[1].is_paused = true;
+  nodes[0].stop(5s);
+  run(8s);
+  EXPECT_FALSE(nodes[0].ownership);
+  nodes[1].is_paused = false;
+  run(5s);
+  EXPECT_EQ(state(1), State::kHolder);
+  expect_each_once();
+}
+
+TEST_F(Owners, NorDoWitnessesThatStallThroughItKeepTheRouterFromTheStandby) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  run(5s);
+  set_witnesses(Way::kDown);
+  nodes[0].stop(2s);
+  run(7s);
+  EXPECT_TRUE(nodes[0].ownership);
+  set_witnesses(Way::kUp);
+  run(3s);
+  EXPECT_FALSE(nodes[0].ownership);
+  EXPECT_EQ(packets.back().counted, 1);
+  EXPECT_EQ(counted(2), 0);
 }
 
 TEST_F(Owners, AStandbyThatIsDownOrStopsTooDelaysNoReturnOfTheOwner) {

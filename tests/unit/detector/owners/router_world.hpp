@@ -97,7 +97,7 @@ struct Router {
     std::array<std::uint32_t, kReplicas> numbers{};
   };
   /// How its cards differ: each is a part of its own, or all are probes that share one.
-  enum class Cards : std::uint8_t { kParts, kPorts, kAddresses };
+  enum class Cards : std::uint8_t { kParts, kPorts, kAddresses, kBehindRelay };
 
   void reboot(Time now, Duration uptime = {}) { std::ranges::fill(cards, Card{now - uptime}); }
 
@@ -364,12 +364,14 @@ class World {
     for (const std::uint16_t id : router.sends_to) {
       const auto uptime_ms = static_cast<std::uint32_t>(((now - card.start) / 1ms) + (router.restamps ? id : 0));
       const std::size_t part = (router.cards_are == Router::Cards::kParts ? nth : 0) + (router.has_parts_for_each_replica ? 10'000U * id : 0);
-      const std::size_t port = router.has_port_for_each_datagram ? 100'000 + packet : router.cards_are == Router::Cards::kParts ? 0 : nth;
+      const bool has_own_socket = router.cards_are == Router::Cards::kPorts || router.cards_are == Router::Cards::kAddresses;
+      const std::size_t own_port = has_own_socket ? nth : 0;
+      const std::size_t port = router.has_port_for_each_datagram ? 100'000 + packet : own_port;
       const auto socket = static_cast<std::uint32_t>((port * 4) + (router.has_port_for_each_replica ? id : 0));
       const DatagramMark mark{part, router.numbers_apart ? ++card.numbers.at(id) : card.numbers[0],
                               uptime_ms / router.tick_ms * router.tick_ms, static_cast<std::uint32_t>(packet)};
       const std::vector<Sender>& senders = router.declared.senders;
-      const Sender sender = router.cards_are == Router::Cards::kAddresses ? senders.at(nth) : senders.front();
+      const Sender sender = router.cards_are == Router::Cards::kAddresses ? senders[nth % senders.size()] : senders.front();
       if (const std::optional<Duration> more = roughness(id)) {
         nodes[id].path.emplace(now + nodes[id].delay + *more, Datagram{sender, socket, mark, packet, input});
       }

@@ -12,7 +12,7 @@ namespace {
 
 class SeededWorld : World {
  public:
-  SeededWorld(std::uint64_t seed, bool has_faults) : World(3), random_(seed), has_faults_(has_faults) {
+  SeededWorld(std::uint64_t seed, bool has_faults, bool has_probes) : World(3), random_(seed), has_faults_(has_faults), has_probes_(has_probes) {
     for (Node& node : nodes) {
       node.delay = one_in(2) ? 0ms : kStep * below(24);
       node.skew = one_in(2) ? 0ms : 1ms * below(300);
@@ -21,8 +21,17 @@ class SeededWorld : World {
     }
     for (std::size_t nth = 0; nth < routers.size(); ++nth) {
       draw_habits(nth);
+      if (has_probes) {
+        draw_probes(routers[nth]);
+      }
     }
     apply();
+    if (has_probes) {
+      // Until a replica has their addresses, it refuses what they send.
+      std::ranges::for_each(routers, [](Router& router) { router.is_silent = true; });
+      run(2s);
+      std::ranges::for_each(routers, [](Router& router) { router.is_silent = false; });
+    }
     if (has_faults && one_in(2)) {
       note("paths are rough");
       roughness = [this](std::uint16_t) {
@@ -77,6 +86,20 @@ class SeededWorld : World {
                      router.period, router.cards.size()));
   }
 
+  /// Several share a sub-agent, and perhaps their start and nearly their numbers.
+  void draw_probes(Router& router) {
+    router.cards_are = one_in(2) ? Router::Cards::kPorts : Router::Cards::kAddresses;
+    router.has_port_for_each_replica = has_faults_ && one_in(2);
+    router.has_parts_for_each_replica = router.numbers_apart && one_in(3);
+    router.cards.resize(2 + below(3), router.cards.front());
+    for (Router::Card& card : router.cards) {
+      card.start -= 1ms * below(one_in(2) ? 2000 : 1'000'000);
+      card.numbers[0] = below(one_in(2) ? 1000 : UINT32_MAX);
+      router.declared.senders.push_back({Address::ipv4(++addresses_)});
+    }
+    note(fmt::format("{} probes, with a port for each replica: {}", router.cards.size(), router.has_port_for_each_replica));
+  }
+
   /// Either way of moving that the manual gives, or a change that moves nothing.
   void plan_something() {
     const auto id = static_cast<std::uint16_t>(below(kReplicas));
@@ -91,7 +114,7 @@ class SeededWorld : World {
     }
     if (one_in(3)) {
       router.declared.name += "'";
-      router.declared.senders.resize(1);
+      router.declared.senders.resize(has_probes_ ? router.cards.size() : 1);
       router.declared.senders.push_back({Address::ipv4(++addresses_)});
     }
     if (how <= 2) {
@@ -214,16 +237,17 @@ class SeededWorld : World {
 
   std::mt19937_64 random_;
   bool has_faults_;
+  bool has_probes_;
   MemoryRegister::Cells backup_;
   std::uint32_t addresses_ = 0;
   std::string log_;
 };
 
 /// TALLYCAST_OWNER_SEEDS gives how many to play in place of the usual number.
-void play_seeds(bool has_faults) {
+void play_seeds(bool has_faults, bool has_probes = false) {
   const char* const wanted = std::getenv("TALLYCAST_OWNER_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   for (std::uint64_t seed = 0; seed < (wanted != nullptr ? std::stoull(wanted) : 40); ++seed) {
-    if (const std::string fault = SeededWorld(seed, has_faults).play(); !fault.empty()) {
+    if (const std::string fault = SeededWorld(seed, has_faults, has_probes).play(); !fault.empty()) {
       ADD_FAILURE() << fault << " Seed " << seed;
     }
   }
@@ -232,6 +256,10 @@ void play_seeds(bool has_faults) {
 TEST(SeededOwners, UnderPlannedChangesEachPacketCountsExactlyOnce) { play_seeds(false); }
 
 TEST(SeededOwners, UnderFaultsEachPacketCountsOnceOrIsReported) { play_seeds(true); }
+
+TEST(SeededOwners, UnderPlannedChangesEachPacketOfSeveralProbesCountsExactlyOnce) { play_seeds(false, true); }
+
+TEST(SeededOwners, UnderFaultsEachPacketOfSeveralProbesCountsOnceOrIsReported) { play_seeds(true, true); }
 
 }  // namespace
 }  // namespace tallycast::detector::owners_test
