@@ -25,13 +25,15 @@ process tallycast {{
 }}
 )";
 
-/// The hold time bounds how long a router keeps the routes of a host that is cut off.
+/// The hold time bounds how long a router keeps the routes of a host that is cut off. An ExaBGP that stored the
+/// routers' full tables would stand still for longer than that.
 constexpr std::string_view kNeighbour = R"(neighbor {} {{
   router-id {};
   local-address {};
   local-as {};
   peer-as {};
   hold-time 9;
+  adj-rib-in false;
   family {{ ipv4 unicast; ipv6 unicast; ipv4 flow; ipv6 flow; }}
   api {{ processes [ tallycast ]; }}
 }}

@@ -304,10 +304,11 @@ TEST_F(Speaking, ARouterWithNoSessionHasTheOldFormOfARouteTakenOutOfItsQueue) {
 
 TEST(ExabgpConfig, ItHasANeighbourForEachRouterAndRefusesWhatCannotWork) {
   const ExabgpSetup setup{"/pipe", "2001:db8::2", "192.0.2.2", 65001, {"2001:db8::1", "2001:db8::3"}, 65002};
-  EXPECT_THAT(exabgp_config(setup, "/bin/tallycast"),
-              testing::AllOf(HasSubstr("run /bin/tallycast exabgp /pipe;"), HasSubstr("neighbor 2001:db8::1 {"),
-                             HasSubstr("neighbor 2001:db8::3 {"), HasSubstr("router-id 192.0.2.2;"),
-                             HasSubstr("local-as 65001;"), HasSubstr("peer-as 65002;")));
+  EXPECT_THAT(
+      exabgp_config(setup, "/bin/tallycast"),
+      testing::AllOf(HasSubstr("run /bin/tallycast exabgp /pipe;"), HasSubstr("neighbor 2001:db8::1 {"),
+                     HasSubstr("neighbor 2001:db8::3 {"), HasSubstr("router-id 192.0.2.2;"),
+                     HasSubstr("local-as 65001;"), HasSubstr("peer-as 65002;"), HasSubstr("adj-rib-in false;")));
   const std::map<std::string, std::function<void(ExabgpSetup&)>> faults{
       {"--router-id", [](ExabgpSetup& it) { it.router_id.clear(); }},
       {"different families", [](ExabgpSetup& it) { it.routers = {"192.0.2.1"}; }},
