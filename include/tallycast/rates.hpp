@@ -104,14 +104,14 @@ struct RateTarget {
   bool is_ipv6 = false;
 
   explicit operator bool() const { return limit != 0; }
-  friend bool operator==(const RateTarget&, const RateTarget&) = default;
+  friend auto operator<=>(const RateTarget&, const RateTarget&) = default;
 };
 
 /// What a rate is of: one key, the sum of a group, or a target. They sort in that order, and kLastSubject ends the
 /// sums.
 enum class Subject : std::uint64_t {};
 inline constexpr Subject kFirstSum{std::uint64_t{1} << 32U};
-inline constexpr Subject kLastSubject{(std::uint64_t{1} << 33U) - 1};
+inline constexpr Subject kLastSubject{(std::uint64_t{1} << 47U) - 1};
 
 constexpr Subject subject_of(Key key) { return Subject{raw(key)}; }
 /// A sum is known by a digest of its group's name, so it outlasts a change of members.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "detector/alerts/rules.hpp"
+#include "protocol/fast/signal/target.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::detector {
@@ -109,9 +110,9 @@ struct Alert {
   [[nodiscard]] bool is_host() const { return of_target && of_target->is_host; }
   [[nodiscard]] RateTarget target() const { return of_target ? of_target->target : RateTarget{}; }
   [[nodiscard]] std::optional<HostProof> proof() const { return of_target ? of_target->proof : std::nullopt; }
-  [[nodiscard]] Subject subject() const {
+  [[nodiscard]] WholeSubject subject() const {
     if (of_target) {
-      return of_target->subject;
+      return {of_target->subject, of_target->target};
     }
     return key ? subject_of(*key) : subject_of_sum(rule);
   }

@@ -71,7 +71,8 @@ bool AlertBook::enter(const RateReport& report, std::span<const std::uint64_t> i
     const RatePeak& peak = report.peaks[nth];
     if (const std::uint64_t id = ids[nth]; id != 0 && id != Judgment::kCopy) {
       start(id, peak, report, rules, now);
-    } else if (const auto found = id == 0 ? active_.find(peak.subject) : active_.end(); found != active_.end()) {
+    } else if (const auto found = id == 0 ? active_.find(WholeSubject::of(peak)) : active_.end();
+               found != active_.end()) {
       prefetch_all(std::span(found_[nth] = found->second.get(), 1));
     }
   }
@@ -94,7 +95,7 @@ bool AlertBook::enter(const RateReport& report, std::span<const std::uint64_t> i
 
 void AlertBook::start(std::uint64_t id, const RatePeak& peak, const RateReport& report, const RuleTable& rules,
                       Time now) {
-  const auto [place, is_new] = active_.emplace(peak.subject, std::make_unique<Active>());
+  const auto [place, is_new] = active_.emplace(WholeSubject::of(peak), std::make_unique<Active>());
   TALLYCAST_ASSERT(is_new && id == started_ + 1);
   Active& active = *place->second;
   by_id_.emplace_hint(by_id_.end(), started_ = id, &active);
@@ -113,24 +114,28 @@ bool AlertBook::take_list(const RateReport& report, const RateCoverage& coverage
   auto peak = report.peaks.begin();
   auto brief = report.brief.begin();
   auto unflagged = std::ranges::count_if(report.brief, &BriefPeak::is_flood);
-  const auto is_covered = [&](const auto& one) { return one != active_.end() && one->first <= coverage.last; };
+  const auto is_covered = [&](const auto& one) { return one != active_.end() && one->first.digest <= coverage.last; };
   int fetched = 0;
-  for (auto next = active_.lower_bound(coverage.first), ahead = next; is_covered(next); ++next, --fetched) {
+  for (auto next = active_.lower_bound({coverage.first, {}}), ahead = next; is_covered(next); ++next, --fetched) {
     for (; fetched < kFetchedAhead && is_covered(ahead); ++ahead, ++fetched) {
       prefetch_all(std::as_bytes(std::span(ahead->second.get(), 1)).first(kBytesFetched));
     }
-    const Subject subject = next->first;
+    const WholeSubject& whole = next->first;
+    const Subject subject = whole.digest;
     Active& active = *next->second;
-    const Rule& rule = rules.rule(subject, subject >= kFirstTarget ? active.alert.target() : RateTarget{});
-    peak = std::find_if(peak, report.peaks.end(), [&](const RatePeak& one) { return one.subject >= subject; });
+    const Rule& rule = rules.rule(subject, whole.target);
+    peak = std::find_if(peak, report.peaks.end(), [&](const RatePeak& one) { return WholeSubject::of(one) >= whole; });
     brief = std::find_if(brief, report.brief.end(), [&](auto& one) { return subject_of(one.key) >= subject; });
     std::optional<Word> listed;
-    if (peak != report.peaks.end() && peak->subject == subject) {
+    if (peak != report.peaks.end() && WholeSubject::of(*peak) == whole) {
       listed = {rates::calm_from(*peak).value_or(Time::min()), &peak->rate};
     } else if (brief != report.brief.end() && subject_of(brief->key) == subject) {
       listed = {brief->calm_from};
       unflagged -= brief->is_flood ? 1 : 0;
       update(active, *brief, report.source, rule);
+    } else if (subject == coverage.first && !begins_list(coverage)) {
+      // The part before may end with some of the targets that have this digest.
+      continue;
     }
     const Rate& metered = !listed && has_own_rules ? rule.limit : active.metered;
     if (prove_calm(active, rule, metered, listed, report.source, coverage, rules.window(rule))) {
@@ -194,7 +199,7 @@ void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const R
   }
   RateTarget host = peak.target;
   host.limit = rule.id;
-  const auto found = active_.find(subject_of(host));
+  const auto found = active_.find(WholeSubject(host));
   if (found == active_.end()) {
     return;
   }
@@ -330,8 +335,9 @@ void AlertBook::end_smallest(Time now) {
 void AlertBook::follow(const RuleTable& rules, Time now) {
   for (const auto& [subject, active] : active_) {
     Alert& alert = active->alert;
-    const Rule& rule = rules.rule(subject, alert.target());
-    if (alert.of_target ? rules.target_rule(alert.target().limit) == nullptr : rules.name_of(subject) != alert.name) {
+    const Rule& rule = rules.rule(subject.digest, subject.target);
+    if (alert.of_target ? rules.target_rule(alert.target().limit) == nullptr
+                        : rules.name_of(subject.digest) != alert.name) {
       end(*active, News::Kind::kGivenUp, now);
     } else if (rule.limit != Rate{} && (rule.limit != alert.limit || rule.name != alert.rule)) {
       alert.rule = rule.name;

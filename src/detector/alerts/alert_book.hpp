@@ -131,7 +131,7 @@ class AlertBook {
   std::atomic<bool> takes_proofs_ = true;
   std::atomic<double> bar_ = 1;
   /// A report finds every alert cold, so a search must not touch them.
-  absl::btree_map<Subject, std::unique_ptr<Active>> active_;
+  absl::btree_map<WholeSubject, std::unique_ptr<Active>> active_;
   std::map<std::uint64_t, Active*> by_id_;
   /// How many of them are ending.
   std::size_t ending_ = 0;

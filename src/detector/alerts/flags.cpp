@@ -66,8 +66,8 @@ Flags::Flags(Options options) : options_(std::move(options)) {
 
 const Judgment& Flags::judge(const RateReport& report, const RuleTable& rules, double bar, Time now) {
   for (const RatePeak& peak : report.peaks) {
-    flags_.prefetch(peak.subject);
-    just_ended_.prefetch(peak.subject);
+    flags_.prefetch(WholeSubject::of(peak));
+    just_ended_.prefetch(WholeSubject::of(peak));
   }
   judgment_ = {.ids = std::move(judgment_.ids)};
   judgment_.ids.clear();
@@ -88,14 +88,14 @@ const Judgment& Flags::judge(const RateReport& report, const RuleTable& rules, d
 
 // An aggregator that was paused reports floods that the others have reported, and that may have ended since.
 bool Flags::is_news(const RatePeak& peak, Time now) const {
-  const auto ended = just_ended_.find(peak.subject);
+  const auto ended = just_ended_.find(WholeSubject::of(peak));
   return (options_.clock ? options_.clock() : now) - peak.at <= kOldPeak &&
          (ended == just_ended_.end() || peak.at > ended->second);
 }
 
 std::uint64_t Flags::take(const RatePeak& peak, const RateReport& report, const RuleTable& rules, double bar,
                           Time now) {
-  const auto found = flags_.find(peak.subject);
+  const auto found = flags_.find(WholeSubject::of(peak));
   if (found != flags_.end() && !report.coverage && peak.at <= found->second.last_over + kJoint) {
     return Judgment::kCopy;
   }
@@ -114,7 +114,7 @@ std::uint64_t Flags::take(const RatePeak& peak, const RateReport& report, const 
   }
   if (is_flood && is_news(peak, now) && (bar == 1 || share_of(peak.rate, rule.limit) > bar) &&
       flags_.size() < options_.max_alerts + kMostAheadOfBook) {
-    flags_.emplace(peak.subject, Flag{++started_, peak.at});
+    flags_.emplace(WholeSubject::of(peak), Flag{++started_, peak.at});
     if (options_.on_alert) {
       describe(alert_, started_, peak, report, rules, now);
       options_.on_alert(alert_);
@@ -122,7 +122,7 @@ std::uint64_t Flags::take(const RatePeak& peak, const RateReport& report, const 
     judgment_.started_alert = true;
     return started_;
   }
-  if (const auto ended = just_ended_.find(peak.subject);
+  if (const auto ended = just_ended_.find(WholeSubject::of(peak));
       bar == 1 && (ended == just_ended_.end() || (peak.at > ended->second && now - ended->second > kOldPeak))) {
     judgment_.missed = judgment_.missed || is_flood;
     judgment_.unflagged = std::max(judgment_.unflagged, peak.last_over);

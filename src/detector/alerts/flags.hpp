@@ -94,9 +94,9 @@ class Flags {
   [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
 
   Options options_;
-  absl::flat_hash_map<Subject, Flag> flags_;
+  absl::flat_hash_map<WholeSubject, Flag> flags_;
   /// For each alert that has just ended, the time up to which it was proved calm.
-  absl::flat_hash_map<Subject, Time> just_ended_;
+  absl::flat_hash_map<WholeSubject, Time> just_ended_;
   Time swept_;
   std::uint64_t started_ = 0;
   /// These two are kept for the sake of their memory.

@@ -100,7 +100,8 @@ void AttackTracker::serve_feed(Time now) {
   CommonTime common = common_time();
   if (now >= next_follow_) {
     feed_.follow(
-        host.ingresses(), host.peers.silent_publishers(), [this](Subject it) { return recorder_.follows(it); }, now);
+        host.ingresses(), host.peers.silent_publishers(),
+        [this](const WholeSubject& it) { return recorder_.follows(it); }, now);
     common = host.common_time();
     next_follow_ = now + kSteadyInterval;
   }

@@ -143,7 +143,7 @@ class AttackTracker {
   /// By serial, and the serials by the ids of their latest alerts.
   std::map<std::uint64_t, Case> cases_;
   std::map<std::uint64_t, std::uint64_t> serials_;
-  std::map<Subject, std::uint64_t> latest_serials_;
+  std::map<WholeSubject, std::uint64_t> latest_serials_;
   std::uint64_t last_serial_ = 0;
   /// The cases that are not closed and have an inquiry.
   Agenda agenda_;

@@ -145,12 +145,13 @@ HttpResponse list_findings(const AttackTracker& tracker, const Request& request)
   const CommonTime common = tracker.common_time();
   Json list = Json::array();
   for (const auto& [subject, era, raised, last_over] :
-       parse_json<Json>(request.body).get<std::vector<std::array<std::uint64_t, 4>>>()) {
+       parse_json<Json>(request.body)
+           .get<std::vector<std::tuple<Json, std::uint32_t, std::uint64_t, std::uint64_t>>>()) {
     const auto time_of = [&, id = era](std::uint64_t time_us) {
-      return Moment{static_cast<std::uint32_t>(id), time_us}.local(common).value_or(Time{});
+      return Moment{id, time_us}.local(common).value_or(Time{});
     };
     const auto [findings, is_partial] =
-        tracker.recorder().described(Subject{subject}, time_of(raised), time_of(last_over));
+        tracker.recorder().described(subject_in(subject), time_of(raised), time_of(last_over));
     list.push_back(findings->victims.empty() ? Json::object() : findings_json(*findings));
     if (is_partial) {
       list.back()[kPartial] = true;
@@ -158,6 +159,8 @@ HttpResponse list_findings(const AttackTracker& tracker, const Request& request)
   }
   return HttpResponse::json({{"findings", std::move(list)}});
 } catch (const Json::exception& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+} catch (const Error& error) {
   throw HttpError(http_status::kMalformed, error.what());
 }
 
@@ -241,7 +244,7 @@ std::vector<Json> AttacksApi::findings(std::span<const Alert> alerts, const Comm
     for (std::size_t i = 0; i < std::min(alerts.size(), kAttacksMostFindings); ++i) {
       if (found[i].empty() || found[i].contains(kPartial)) {
         places.push_back(i);
-        body.push_back({raw(alerts[i].subject()), common.era,
+        body.push_back({subject_json(alerts[i].subject()), common.era,
                         Moment::of(raised_at(alerts[i]) - round_trip, common).time_us,
                         Moment::of(alerts[i].last_over.value_or(Clock::now()), common).time_us});
       }

@@ -85,7 +85,7 @@ Json entry_for(const AttackRecord& record, std::uint64_t id, const Archive& arch
 }  // namespace
 
 void Recorder::flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now) {
-  const Subject subject = alert.subject();
+  const WholeSubject subject = alert.subject();
   const auto known = files_.find(subject);
   const bool is_new = known == files_.end() || alert.id != known->second.chronicle.latest_alert().id;
   File& file = (known != files_.end() ? known : files_.emplace(subject, File{{tracked, terms, alert}}).first)->second;
@@ -95,19 +95,19 @@ void Recorder::flag(const Alert& alert, const std::optional<Prefix>& tracked, co
   }
 }
 
-void Recorder::set_terms(Subject subject, const std::optional<Prefix>& tracked, const Terms& terms) {
+void Recorder::set_terms(const WholeSubject& subject, const std::optional<Prefix>& tracked, const Terms& terms) {
   if (const auto file = files_.find(subject); file != files_.end()) {
     file->second.chronicle.set_terms(tracked, terms);
   }
 }
 
-void Recorder::count(Subject subject, const Span& sum) {
+void Recorder::count(const WholeSubject& subject, const Span& sum) {
   if (const auto file = files_.find(subject); file != files_.end()) {
     file->second.chronicle.count(sum);
   }
 }
 
-void Recorder::convict(Subject subject, const Prefix& prefix) {
+void Recorder::convict(const WholeSubject& subject, const Prefix& prefix) {
   const auto file = files_.find(subject);
   if (file != files_.end() && file->second.convicted.size() < kMostNoted &&
       file->second.convicted.insert(prefix).second) {
@@ -116,7 +116,7 @@ void Recorder::convict(Subject subject, const Prefix& prefix) {
   }
 }
 
-void Recorder::schedule(Subject subject, File& file, Time due) {
+void Recorder::schedule(const WholeSubject& subject, File& file, Time due) {
   due_.erase({std::exchange(file.due, due), subject});
   due_.emplace(due, subject);
 }
@@ -125,7 +125,7 @@ std::optional<Time> Recorder::due() const { return due_.empty() ? std::nullopt :
 
 void Recorder::turn(SampleFeed& feed, const Archive& archive, Time now) {
   for (std::size_t left = kFilesInTurn; left > 0 && !due_.empty() && due_.begin()->first <= now; --left) {
-    serve(due_.begin()->second, feed, archive, now);
+    serve(WholeSubject(due_.begin()->second), feed, archive, now);
   }
 }
 
@@ -136,7 +136,7 @@ void Recorder::flush(SampleFeed& feed, const Archive& archive, Time now) {
   }
 }
 
-void Recorder::serve(Subject subject, SampleFeed& feed, const Archive& archive, Time now) {
+void Recorder::serve(const WholeSubject& subject, SampleFeed& feed, const Archive& archive, Time now) {
   File& file = files_.at(subject);
   Chronicle& chronicle = file.chronicle;
   chronicle.set_room(std::clamp(kPacketsForAll / files_.size(), kFewestKept, kMostKept));
@@ -234,7 +234,7 @@ void Recorder::remember(const AttackRecord& record) {
   }
 }
 
-Recorder::Described Recorder::described(Subject subject, Time raised, Time last_over) const {
+Recorder::Described Recorder::described(const WholeSubject& subject, Time raised, Time last_over) const {
   const std::scoped_lock lock(mutex_);
   Described best;
   int best_fit = 1;

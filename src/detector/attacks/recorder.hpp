@@ -37,17 +37,17 @@ class Recorder {
  public:
   /// An alert has started, changed or ended. `tracked` is empty for a sum, or while the prefix is not known.
   void flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now);
-  void set_terms(Subject subject, const std::optional<Prefix>& tracked, const Terms& terms);
-  void count(Subject subject, const Span& sum);
+  void set_terms(const WholeSubject& subject, const std::optional<Prefix>& tracked, const Terms& terms);
+  void count(const WholeSubject& subject, const Span& sum);
   /// The bans of this prefix are to be noted among the attack's actions.
-  void convict(Subject subject, const Prefix& prefix);
+  void convict(const WholeSubject& subject, const Prefix& prefix);
 
   /// Gives the chronicles that are due their samples, and writes what has changed. Its work is bounded.
   void turn(SampleFeed& feed, const Archive& archive, Time now);
   /// The same for all of them, before the actor stops.
   void flush(SampleFeed& feed, const Archive& archive, Time now);
   [[nodiscard]] std::optional<Time> due() const;
-  [[nodiscard]] bool follows(Subject subject) const { return files_.contains(subject); }
+  [[nodiscard]] bool follows(const WholeSubject& subject) const { return files_.contains(subject); }
 
   struct Described {
     std::shared_ptr<const Findings> findings = std::make_shared<const Findings>();
@@ -55,7 +55,7 @@ class Recorder {
     bool is_partial = false;
   };
   /// Of the flood that any node's alert was about, which was raised and last over its limit at these times.
-  [[nodiscard]] Described described(Subject subject, Time raised, Time last_over) const;
+  [[nodiscard]] Described described(const WholeSubject& subject, Time raised, Time last_over) const;
 
  private:
   struct File {
@@ -70,21 +70,21 @@ class Recorder {
     std::vector<std::string> members;
   };
 
-  void schedule(Subject subject, File& file, Time due);
-  void serve(Subject subject, SampleFeed& feed, const Archive& archive, Time now);
+  void schedule(const WholeSubject& subject, File& file, Time due);
+  void serve(const WholeSubject& subject, SampleFeed& feed, const Archive& archive, Time now);
   /// Stores its packets, and adds its entry to those, which are by serial.
   static void write(File& file, const AttackRecord& record, const Archive& archive, Time now,
                     std::map<std::uint64_t, Json>& entries);
   static void add_actions(Json& entry, const File& file, const AttackRecord& record, const Archive& archive, Time now);
   void remember(const AttackRecord& record);
 
-  std::map<Subject, File> files_;
-  std::set<std::pair<Time, Subject>> due_;
+  std::map<WholeSubject, File> files_;
+  std::set<std::pair<Time, WholeSubject>> due_;
 
   mutable std::mutex mutex_;
   /// By subject and alert id. `described_order_` has the same, oldest first.
-  std::map<std::pair<Subject, std::uint64_t>, std::pair<Extent, Described>> described_;
-  std::deque<std::pair<Subject, std::uint64_t>> described_order_;
+  std::map<std::pair<WholeSubject, std::uint64_t>, std::pair<Extent, Described>> described_;
+  std::deque<std::pair<WholeSubject, std::uint64_t>> described_order_;
 };
 
 }  // namespace tallycast::detector

@@ -11,7 +11,6 @@
 
 #include "detector/attacks/chronicle.hpp"
 #include "detector/bans/json_input.hpp"
-#include "detector/config/json.hpp"
 #include "detector/inputs/target_counter.hpp"
 #include "protocol/fast/signal/messages.hpp"
 
@@ -21,7 +20,7 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-constexpr std::uint16_t kBatchVersion = 8;
+constexpr std::uint16_t kBatchVersion = 9;
 /// Each of the busiest addresses gets an even share of the packets, which is at least this many, so that the kind of a
 /// small flood is proved beside a large one.
 constexpr std::size_t kSamplesForAddress = 16;
@@ -49,6 +48,12 @@ struct PackedPiece {
   enum Mark : std::uint8_t { kLast = 1, kGap = 2, kClaims = 4 };
 
   std::uint64_t subject = 0;
+  /// These five are its RateTarget.
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  std::uint32_t limit = 0;
+  std::uint16_t length = 0;
+  std::uint16_t is_ipv6 = 0;
   std::uint32_t from = 0;
   std::uint32_t unseen_from = 0;
   std::uint32_t unseen_until = 0;
@@ -258,7 +263,8 @@ struct Drawer {
 SamplePiece take_piece(std::string_view& bytes, const BatchHead& batch) {
   const auto time_of = [&](std::uint32_t age) { return batch.until - microseconds(age); };
   const auto head = take_packed<PackedPiece>(bytes);
-  SamplePiece piece{Subject{head.subject},
+  const RateTarget target{head.high, head.low, head.limit, static_cast<std::uint8_t>(head.length), head.is_ipv6 != 0};
+  SamplePiece piece{{Subject{head.subject}, target},
                     time_of(head.from),
                     (head.marks & PackedPiece::kLast) != 0,
                     {.stride = head.stride,
@@ -295,11 +301,7 @@ SamplePiece take_piece(std::string_view& bytes, const BatchHead& batch) {
 }  // namespace
 
 SampleInterest SampleInterest::of(const Alert& alert, std::uint16_t ingress) {
-  return {alert.subject(),
-          alert.key.value_or(Key{}),
-          alert.is_sum() ? alert.rule : "",
-          alert.target(),
-          raised_at(alert),
+  return {alert.subject(), alert.key.value_or(Key{}), alert.is_sum() ? alert.rule : "", raised_at(alert),
           std::ranges::count(alert.ingresses, ingress, &IngressShare::replica) != 0};
 }
 
@@ -322,8 +324,14 @@ void BatchWriter::add(const SamplePiece& piece, std::span<const Sample> samples,
   drawer.draw(hosts, samples.size(), quota.samples);
   const bool has_gap = piece.traffic.has_gap || std::ranges::count(samples, Time{}, &Sample::since) != 0;
   const bool has_claims = std::ranges::any_of(samples, &Sample::has_claimed_bytes);
+  const auto& [digest, target] = piece.subject;
   const PackedPiece head{
-      raw(piece.subject),
+      raw(digest),
+      target.high,
+      target.low,
+      target.limit,
+      target.length,
+      static_cast<std::uint16_t>(target.is_ipv6),
       age_of(piece.from, until_),
       age_of(piece.unseen.first, until_),
       age_of(piece.unseen.second, until_),
@@ -361,11 +369,20 @@ std::vector<Batch> read_batches(std::string_view bytes, const CommonTime& common
   return batches;
 }
 
+Json subject_json(const WholeSubject& subject) {
+  return {raw(subject.digest), subject.target.limit, subject.target ? prefix_of(subject.target).to_string() : ""};
+}
+
+WholeSubject subject_in(const Json& json) {
+  const std::uint32_t limit = json.at(1);
+  return {Subject{json.at(0).get<std::uint64_t>()},
+          limit == 0 ? RateTarget{} : target_of(Prefix::parse(json.at(2).get<std::string>()), limit)};
+}
+
 std::string write_wishes(std::span<const SampleInterest> wishes, const CommonTime& common) {
   Json list = Json::array();
-  for (const auto& [subject, key, sum, target, since, is_large, more_shares] : wishes) {
-    list.push_back({raw(subject), raw(key), sum, target.limit, target ? prefix_of(target).to_string() : "",
-                    Moment::of(since, common).time_us, is_large, more_shares});
+  for (const auto& [subject, key, sum, since, is_large, more_shares] : wishes) {
+    list.push_back({subject_json(subject), raw(key), sum, Moment::of(since, common).time_us, is_large, more_shares});
   }
   return to_text(Json{{"version", kBatchVersion}, {"era", common.era}, {"wishes", std::move(list)}});
 }
@@ -377,11 +394,9 @@ std::vector<SampleInterest> read_wishes(std::string_view text, const CommonTime&
   }
   std::vector<SampleInterest> wishes;
   for (const Json& wish : call.at("wishes")) {
-    const std::uint32_t limit = wish.at(3);
-    wishes.push_back({Subject{wish.at(0).get<std::uint64_t>()}, Key{wish.at(1).get<std::uint32_t>()}, wish.at(2),
-                      limit == 0 ? RateTarget{} : target_of(Prefix::parse(wish.at(4).get<std::string>()), limit),
-                      std::min(Moment{call.at("era"), wish.at(5)}.local(common).value_or(now), now), wish.at(6),
-                      wish.at(7)});
+    wishes.push_back({subject_in(wish.at(0)), Key{wish.at(1).get<std::uint32_t>()}, wish.at(2),
+                      std::min(Moment{call.at("era"), wish.at(3)}.local(common).value_or(now), now), wish.at(4),
+                      wish.at(5)});
   }
   return wishes;
 } catch (const Json::exception& error) {

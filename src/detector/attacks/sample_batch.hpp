@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "detector/config/json.hpp"
 #include "detector/proof/inquiry.hpp"
 #include "protocol/fast/signal/common_clock.hpp"
 
@@ -23,12 +24,10 @@ inline constexpr std::size_t kMostShares = 8192;
 
 /// The traffic of an alert's subject, from about some time on.
 struct SampleInterest {
-  Subject subject{};
+  WholeSubject subject;
   Key key{};
-  /// If it is not empty, the keys of this group's sum take the place of `key`.
+  /// If it is not empty, the keys of this group's sum take the place of `key`. A target's packets do too.
   std::string sum;
-  /// If there is one, its packets do.
-  RateTarget target;
   Time since;
   /// The ingress carries much of the flood, so it sends more packets.
   bool is_large = false;
@@ -40,7 +39,7 @@ struct SampleInterest {
 
 /// All that one ingress sampled of one subject, in the ticks from `from` until its batch's end.
 struct SamplePiece {
-  Subject subject{};
+  WholeSubject subject;
   Time from;
   /// Until a last piece, a batch that has no piece of the subject says that it had no traffic.
   bool is_last = false;
@@ -94,6 +93,10 @@ class BatchWriter {
 
 /// Leaves out the batches that cannot be dated, since they are of another era. Throws Error if it cannot read them.
 std::vector<Batch> read_batches(std::string_view bytes, const CommonTime& common);
+
+/// In calls between nodes. The second throws Error or Json::exception.
+Json subject_json(const WholeSubject& subject);
+WholeSubject subject_in(const Json& json);
 
 std::string write_wishes(std::span<const SampleInterest> wishes, const CommonTime& common);
 /// A wish that cannot be dated is for the traffic from `now` on. Throws Error if it cannot read them.

@@ -37,7 +37,7 @@ SampledTraffic evidence_in(const SampledTraffic& traffic, Time from, Duration er
 }  // namespace
 
 void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent,
-                        const std::function<bool(Subject)>& has_record, Time now) {
+                        const std::function<bool(const WholeSubject&)>& has_record, Time now) {
   ingresses_.resize(std::max<std::size_t>(ingresses_.size(), ingresses.empty() ? 0 : std::ranges::max(ingresses) + 1));
   for (std::uint16_t id = 0; Ingress & ingress : ingresses_) {
     ingress.has_input = std::ranges::binary_search(ingresses, id) || (ingress.has_input && ingress.arrived > deadline_);
@@ -64,7 +64,7 @@ void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<cons
   }
 }
 
-SampleFeed::Flow& SampleFeed::flow_of(Subject subject, Time now) {
+SampleFeed::Flow& SampleFeed::flow_of(const WholeSubject& subject, Time now) {
   Flow& flow = flows_[subject];
   flow.streams.resize(ingresses_.size());
   flow.used = now;
@@ -177,7 +177,7 @@ Time SampleFeed::heard_until(const Flow& flow, std::uint16_t ingress) const {
                                                      : stream.until;
 }
 
-Time SampleFeed::heard_until(Subject subject, std::uint16_t ingress) const {
+Time SampleFeed::heard_until(const WholeSubject& subject, std::uint16_t ingress) const {
   if (ingress >= ingresses_.size() || !ingresses_[ingress].has_input) {
     return Time::max();
   }
@@ -203,7 +203,7 @@ bool SampleFeed::awaits_packets(const Alert& alert) const {
   return std::ranges::any_of(alert.ingresses, is_awaited, &IngressShare::replica);
 }
 
-bool SampleFeed::is_crowded(Subject subject) const {
+bool SampleFeed::is_crowded(const WholeSubject& subject) const {
   const auto flow = flows_.find(subject);
   return flow != flows_.end() && flow->second.is_crowded;
 }

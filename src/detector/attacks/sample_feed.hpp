@@ -25,7 +25,7 @@ class SampleFeed {
   /// Call it at each turn, with the replicas that have inputs and those whose counts are not heard. A subject
   /// with an open record is remembered, however long that waits for its turn.
   void follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent,
-              const std::function<bool(Subject)>& has_record, Time now);
+              const std::function<bool(const WholeSubject&)>& has_record, Time now);
   /// A batch may come twice, and some may never come.
   void take(Batch batch, Time now);
 
@@ -37,7 +37,7 @@ class SampleFeed {
 
   /// All that the ingress read of the subject's traffic by then has come. It is zero if nothing has, and the
   /// latest time for a replica with no input.
-  [[nodiscard]] Time heard_until(Subject subject, std::uint16_t ingress) const;
+  [[nodiscard]] Time heard_until(const WholeSubject& subject, std::uint16_t ingress) const;
   struct Laggard {
     std::uint16_t ingress = 0;
     Time heard_until;
@@ -47,7 +47,7 @@ class SampleFeed {
   /// Whether an ingress that carried the alert's flood has yet to give its last packets.
   [[nodiscard]] bool awaits_packets(const Alert& alert) const;
   /// Proved victims leave some ingress too little room to name the next ones.
-  [[nodiscard]] bool is_crowded(Subject subject) const;
+  [[nodiscard]] bool is_crowded(const WholeSubject& subject) const;
 
  private:
   struct Ingress {
@@ -93,13 +93,13 @@ class SampleFeed {
   };
 
   [[nodiscard]] std::uint16_t replicas() const { return static_cast<std::uint16_t>(ingresses_.size()); }
-  Flow& flow_of(Subject subject, Time now);
+  Flow& flow_of(const WholeSubject& subject, Time now);
   [[nodiscard]] Time heard_until(const Flow& flow, std::uint16_t ingress) const;
   void wish(const Alert& alert, std::uint16_t ingress, Flow& flow, Time now);
   void wish_for_the_missing(const Alert& alert, Flow& flow, Time now);
 
   std::vector<Ingress> ingresses_;
-  std::map<Subject, Flow> flows_;
+  std::map<WholeSubject, Flow> flows_;
   std::map<std::uint16_t, std::vector<SampleInterest>> wishes_;
   Time followed_;
   Time next_tidy_;

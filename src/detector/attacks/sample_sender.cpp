@@ -77,10 +77,10 @@ class Sorter {
         table_(configuration.table.get()) {}
 
   void add(std::size_t place, const SampleInterest& interest) {
-    if (interest.target) {
-      if (const TargetPolicy* const rule = rules_->find(interest.target.limit)) {
-        targets_.emplace(prefix_of(interest.target), std::pair(place, rule));
-        lengths_.insert(interest.target.length);
+    if (const RateTarget& target = interest.subject.target) {
+      if (const TargetPolicy* const rule = rules_->find(target.limit)) {
+        targets_.emplace(prefix_of(target), std::pair(place, rule));
+        lengths_.insert(target.length);
       }
     } else if (interest.sum.empty()) {
       keys_[interest.key] = place;
@@ -217,7 +217,7 @@ std::string SampleSender::pack(const Source& source, Time now) {
       source.sampler != nullptr ? source.sampler->visit(earliest, collect) : PacketSampler::Range{Time{}, now};
   BatchWriter batch({ingress_, run_, ++batches_, kept.until}, source.common);
   for (auto& [stream, samples] : sorted) {
-    const Subject subject = stream->interest.subject;
+    const WholeSubject subject = stream->interest.subject;
     BatchWriter::Quota quota = quota_for(stream->interest, sorted.size(), source);
     const Time from =
         stream->has_begun ? stream->sent_until : std::max(stream->sent_until, stream->interest.since - kFinePast);

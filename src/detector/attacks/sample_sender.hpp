@@ -76,9 +76,9 @@ class SampleSender {
   std::uint16_t ingress_;
   std::uint64_t run_;
   Time began_;
-  std::map<Subject, Stream> streams_;
+  std::map<WholeSubject, Stream> streams_;
   /// Of the streams that have ended lately.
-  std::map<Subject, Time> sent_until_;
+  std::map<WholeSubject, Time> sent_until_;
   Time due_ = Time::max();
   Time last_cut_;
   Duration least_interval_{};

@@ -64,7 +64,7 @@ void DropBook::restate() {
     make_plan(one);
   }
   shares_.restate([this](const PresentRate& present) {
-    const auto found = cases_.find(present.subject);
+    const auto found = cases_.find(WholeSubject::of(present));
     return found != cases_.end() && found->second.plan ? found->second.plan->terms : std::nullopt;
   });
 }
@@ -72,7 +72,7 @@ void DropBook::restate() {
 void DropBook::take(std::uint16_t meter, const PresentRates& present, Time now) {
   shares_.note_lag(std::min(present.at, now), present.lag);
   for (const PresentRate& rate : present.rates) {
-    const auto [found, is_new] = cases_.try_emplace(rate.subject);
+    const auto [found, is_new] = cases_.try_emplace(WholeSubject::of(rate));
     Case& one = found->second;
     if (is_new || (!one.plan && rate.name != one.subject.name)) {
       one = {.subject = rate, .id = last_id_ += 2, .over = now - kReadingLasts};
@@ -116,7 +116,7 @@ DropTable DropBook::table(Time now) {
     return one.plan && one.plan->terms && !one.plan->terms->may_be_wider && now < heard_ + kCapOutlastsMeters;
   };
   shares_.each(now, [&](const Shares::Share& share, double pass) {
-    Case& one = cases_.at(share.offered.subject);
+    Case& one = cases_.at(WholeSubject::of(share.offered));
     if (!one.plan || !one.plan->terms) {
       return;
     }

@@ -57,7 +57,7 @@ class DropBook {
   std::optional<std::set<Prefix>> exempt_;
   std::set<Prefix> nodes_;
   Shares shares_;
-  absl::flat_hash_map<Subject, Case> cases_;
+  absl::flat_hash_map<WholeSubject, Case> cases_;
   std::uint32_t last_id_ = 0;
   Time heard_ = Time::min();
   /// What was dropped, and what a dry run would have.

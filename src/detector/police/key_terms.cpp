@@ -9,7 +9,7 @@ namespace {
 auto breadth_of(const GroupRule* sum) { return std::make_tuple(sum->keys.size(), std::cref(sum->rule.name)); }
 
 /// Those of the policed sums that hold all of the keys, and are broader than `than`.
-std::vector<Subject> sums_with(std::span<const Key> keys, const GroupRule* than, const RuleTable& rules) {
+std::vector<WholeSubject> sums_with(std::span<const Key> keys, const GroupRule* than, const RuleTable& rules) {
   std::vector<const GroupRule*> sums;
   for (const GroupRule& sum : rules.rules().sums) {
     if (sum.rule.polices && (than == nullptr || breadth_of(&sum) > breadth_of(than)) &&
@@ -18,14 +18,14 @@ std::vector<Subject> sums_with(std::span<const Key> keys, const GroupRule* than,
     }
   }
   std::ranges::sort(sums, {}, breadth_of);
-  std::vector<Subject> wider(sums.size());
+  std::vector<WholeSubject> wider(sums.size());
   std::ranges::transform(sums, wider.begin(), [](const GroupRule* sum) { return subject_of_sum(sum->rule.name); });
   return wider;
 }
 
 }  // namespace
 
-std::vector<Subject> sums_around(Key key, const RuleTable& rules) { return sums_with({&key, 1}, nullptr, rules); }
+std::vector<WholeSubject> sums_around(Key key, const RuleTable& rules) { return sums_with({&key, 1}, nullptr, rules); }
 
 std::optional<Shares::Terms> terms_of(const PresentRate& present, const RuleTable& rules) {
   const Rule& rule = rules.rule(present.subject);

@@ -10,7 +10,7 @@
 namespace tallycast::detector {
 
 /// The policed sums that hold the key, smallest first.
-std::vector<Subject> sums_around(Key key, const RuleTable& rules);
+std::vector<WholeSubject> sums_around(Key key, const RuleTable& rules);
 /// Empty unless its rule polices, and the meter means the same by it.
 std::optional<Shares::Terms> terms_of(const PresentRate& present, const RuleTable& rules);
 

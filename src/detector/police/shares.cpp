@@ -58,20 +58,21 @@ void Shares::renew(Reading& reading, Time at, const Rate& rate) const {
 }
 
 const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms terms_of) {
-  auto found = entries_.find(present.subject);
+  const auto subject = WholeSubject::of(present);
+  auto found = entries_.find(subject);
   if (found == entries_.end() || found->second.is_retired) {
     std::optional<Terms> terms = terms_of(present);
     if (!terms) {
       return nullptr;
     }
     if (found != entries_.end()) {
-      link(present.subject, found->second.terms, false);
+      link(subject, found->second.terms, false);
     }
-    link(present.subject, *terms, true);
-    found = entries_.insert_or_assign(present.subject, Entry{.share = {present}, .terms = *std::move(terms)}).first;
+    link(subject, *terms, true);
+    found = entries_.insert_or_assign(subject, Entry{.share = {present}, .terms = *std::move(terms)}).first;
   }
   Entry& entry = found->second;
-  if (present.name != entry.share.offered.name || present.target != entry.share.offered.target) {
+  if (present.name != entry.share.offered.name) {
     return nullptr;
   }
   const auto last = std::ranges::find(entry.readings, meter, &Reading::meter);
@@ -114,20 +115,20 @@ void Shares::judge(Entry& entry) {
 }
 
 Rate Shares::remainder(const Entry& outer, const Rate& offered, double margin, Time at) const {
-  const Subject subject = outer.share.offered.subject;
+  const auto subject = WholeSubject::of(outer.share.offered);
   const auto narrower = narrower_.find(subject);
   if (narrower == narrower_.end()) {
     return offered;
   }
   Rate excess;
   Rate passed;
-  for (const Subject inside : narrower->second) {
+  for (const WholeSubject& inside : narrower->second) {
     const Entry& entry = entries_.at(inside);
     if (entry.excess_until <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
       continue;
     }
     excess = sum_of(excess, highest(entry.excess[0], entry.excess[1]));
-    const auto next = std::ranges::find_if(entry.terms.wider, [&](const Subject wider) {
+    const auto next = std::ranges::find_if(entry.terms.wider, [&](const WholeSubject& wider) {
       const auto found = entries_.find(wider);
       return wider == subject || (found != entries_.end() && found->second.passed != Rate{});
     });
@@ -137,8 +138,8 @@ Rate Shares::remainder(const Entry& outer, const Rate& offered, double margin, T
   return highest(sum_of(offered, excess * -margin), lowest(passed, offered));
 }
 
-void Shares::link(Subject subject, const Terms& terms, bool is_linked) {
-  for (const Subject wider : terms.wider) {
+void Shares::link(const WholeSubject& subject, const Terms& terms, bool is_linked) {
+  for (const WholeSubject& wider : terms.wider) {
     auto& inside = narrower_[wider];
     if (is_linked) {
       inside.insert(subject);
@@ -178,7 +179,7 @@ void Shares::each(Time now, absl::FunctionRef<void(const Share&, double pass)> v
       continue;
     }
     double pass = entry.share.pass;
-    for (const Subject wider : entry.terms.wider) {
+    for (const WholeSubject& wider : entry.terms.wider) {
       const auto found = entries_.find(wider);
       if (found != entries_.end() && found->second.share.until > now &&
           (entry.terms.is_dry || !found->second.terms.is_dry)) {

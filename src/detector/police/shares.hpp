@@ -11,7 +11,7 @@
 #include <optional>
 #include <vector>
 
-#include "tallycast/rates.hpp"
+#include "protocol/fast/signal/target.hpp"
 
 namespace tallycast::detector {
 
@@ -29,7 +29,7 @@ class Shares {
   struct Terms {
     Rate limit;
     /// The subjects that count all of its packets, narrowest first.
-    std::vector<Subject> wider;
+    std::vector<WholeSubject> wider;
     /// Others may name it among theirs.
     bool may_be_wider = false;
     /// Its packets are only counted, so it changes nothing for the subjects whose packets are dropped.
@@ -61,7 +61,7 @@ class Shares {
   void expire(Time now);
 
   /// Null if it has no readings.
-  [[nodiscard]] const Share* find(Subject subject) const {
+  [[nodiscard]] const Share* find(const WholeSubject& subject) const {
     const auto found = entries_.find(subject);
     return found != entries_.end() ? &found->second.share : nullptr;
   }
@@ -100,15 +100,15 @@ class Shares {
     bool is_retired = false;
   };
 
-  void link(Subject subject, const Terms& terms, bool is_linked);
+  void link(const WholeSubject& subject, const Terms& terms, bool is_linked);
   void renew(Reading& reading, Time at, const Rate& rate) const;
   void judge(Entry& entry);
   /// What is left of a subject's rate once the narrower limits have dropped their excess.
   [[nodiscard]] Rate remainder(const Entry& outer, const Rate& offered, double margin, Time at) const;
 
-  absl::flat_hash_map<Subject, Entry> entries_;
+  absl::flat_hash_map<WholeSubject, Entry> entries_;
   /// For each subject, those that name it as wider.
-  absl::flat_hash_map<Subject, absl::flat_hash_set<Subject>> narrower_;
+  absl::flat_hash_map<WholeSubject, absl::flat_hash_set<WholeSubject>> narrower_;
   /// Times since which a meter had not read all of its subjects, each with when it last said so.
   std::map<Time, Time> unread_since_;
 };

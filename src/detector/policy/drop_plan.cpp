@@ -128,11 +128,11 @@ std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner&
     const Prefix around = policy.targets.target_of(*other, prefix, *tracked);
     if (other->rule.polices && order_of(other) > order_of(rule) && includes_kind(other->match, rule->match) &&
         around.contains(prefix)) {
-      terms.wider.push_back(subject_of(target_of(around, other->id)));
+      terms.wider.emplace_back(target_of(around, other->id));
     }
   }
   const Key key = planner.table->find(*tracked).value_or(Key{});
-  terms.wider.push_back(subject_of(key));
+  terms.wider.emplace_back(subject_of(key));
   std::ranges::copy(sums_around(key, *planner.rules), std::back_inserter(terms.wider));
   terms.is_dry = is_dry_run(rule->rule.name, policy);
 

@@ -12,7 +12,6 @@ void FloodBoard::note(const Alert& alert) {
   if (alert.of_target) {
     flood.rule = full_name(alert.rule, alert.is_host(), alert.of_target->match);
     flood.target = alert.target();
-    flood.subject = alert.subject();
   }
   const auto same_key = std::ranges::equal_range(floods_, flood.order(), {}, &Flood::order);
   // A reload may have moved the prefix's alert to another rule.

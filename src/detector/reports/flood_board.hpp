@@ -37,10 +37,8 @@ class FloodBoard {
     /// As in the alert.
     std::uint32_t name = 0;
     RateTarget target;
-    /// Zero for all but a target.
-    Subject subject{};
 
-    [[nodiscard]] std::pair<std::optional<Key>, Subject> order() const { return {key, subject}; }
+    [[nodiscard]] std::pair<std::optional<Key>, RateTarget> order() const { return {key, target}; }
     [[nodiscard]] std::pair<bool, double> rank() const { return {!ended, size}; }
   };
 

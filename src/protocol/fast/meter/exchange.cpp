@@ -59,7 +59,7 @@ bool KeyNaming::write(Key key, Writer& out) const {
   }
   const Profile* const sum = sum_keys_->find(key);
   if (sum != nullptr) {
-    out(kIsSum, static_cast<std::uint32_t>(raw(sum->subject)), sum->members);
+    out(kIsSum, raw(sum->subject), sum->members);
   }
   return sum != nullptr;
 }
@@ -67,16 +67,17 @@ bool KeyNaming::write(Key key, Writer& out) const {
 bool KeyNaming::read(Reader& in, RegionalSum& sum, Time now) {
   std::uint32_t word = 0;
   std::uint32_t name = 0;
+  std::uint64_t subject = 0;
   std::uint32_t members = 0;
   in(word);
   if (word == kIsSum) {
-    in(name, members);
+    in(subject, members);
   } else if (word >= kHasName) {
     in(name);
   }
   sum.read(in);
   if (word == kIsSum) {
-    const Profile* const own = table_->find(Subject{raw(kFirstSum) + name});
+    const Profile* const own = key_of(Subject{subject}) ? nullptr : table_->find(Subject{subject});
     const bool is_same = own != nullptr && own->members == members;
     sum.key = is_same ? sum_keys_->keys()[own->group.value_or(0)] : Key{};
     return is_same;

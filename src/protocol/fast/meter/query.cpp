@@ -27,7 +27,8 @@ void check_limit(std::string_view name, const RateLimit& limit) {
 }  // namespace
 
 Subject subject_of_sum(std::string_view name) {
-  return Subject{raw(kFirstSum) + load<4>(sha256({std::as_bytes(std::span(name))}).data())};
+  const std::uint64_t digest = load<8>(sha256({std::as_bytes(std::span(name))}).data());
+  return Subject{raw(kFirstSum) + (digest % (raw(kLastSubject) - raw(kFirstSum)))};
 }
 
 void RateQuery::validate() const {

@@ -197,7 +197,7 @@ class TargetMeter::Run final : public rates::Naming {
     std::ranges::for_each(report_.peaks, [this](RatePeak& peak) { name(peak); });
     std::erase_if(report_.peaks, [](const RatePeak& peak) { return !peak.target; });
     if (report_.coverage) {
-      std::ranges::sort(report_.peaks, {}, &RatePeak::subject);
+      std::ranges::sort(report_.peaks, {}, [](const RatePeak& peak) { return WholeSubject::of(peak); });
       complete(*report_.coverage, now);
     }
     if (report_.present) {

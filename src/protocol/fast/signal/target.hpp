@@ -6,8 +6,10 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
+#include "protocol/base/invariant.hpp"
 #include "protocol/wire/bytes.hpp"
 #include "tallycast/rates.hpp"
 
@@ -29,8 +31,29 @@ constexpr Key lent_key(std::uint32_t block, std::uint32_t place) { return Key{(b
 constexpr std::uint32_t place_of(Key lent) { return raw(lent) % kMostLentKeys; }
 constexpr std::uint32_t block_of(Key lent) { return raw(lent) >> kLentKeyBits; }
 
-/// A digest, which is the same at every node.
+/// A digest, which is the same at every node. It only orders lists: an attacker can find addresses that share one.
 Subject subject_of(const RateTarget& target);
+
+/// What tells any two subjects apart. Whatever is kept about a subject that may be a target is kept under this.
+struct WholeSubject {
+  Subject digest{};
+  RateTarget target;
+
+  WholeSubject() = default;
+  WholeSubject(Subject subject, const RateTarget& whole) : digest(subject), target(whole) {}
+  explicit WholeSubject(const RateTarget& whole) : WholeSubject(subject_of(whole), whole) {}
+  // NOLINTNEXTLINE(google-explicit-constructor): the subject of a key or a sum is whole already.
+  WholeSubject(Subject subject) : digest(subject) { TALLYCAST_ASSERT(subject < kFirstTarget); }
+  /// Of a RatePeak or a PresentRate.
+  static WholeSubject of(const auto& rate) { return {rate.subject, rate.target}; }
+
+  friend auto operator<=>(const WholeSubject&, const WholeSubject&) = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const WholeSubject& it) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), it.digest);
+  }
+};
+
 /// Whether this is the first part of a list, of keys or of targets.
 inline bool begins_list(const RateCoverage& part) { return part.first == Subject{} || part.first == kFirstTarget; }
 

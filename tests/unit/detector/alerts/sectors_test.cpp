@@ -93,7 +93,7 @@ TEST(Sectors, OnSeveralThreadsTheyStartAndEndTheAlertsThatOneMeterDoes) {
     }
   }
   const auto starts_of = [](const std::vector<Alert>& alerts) {
-    std::multiset<std::pair<Subject, Time>> starts;
+    std::multiset<std::pair<WholeSubject, Time>> starts;
     std::ranges::for_each(alerts, [&](const Alert& alert) { starts.emplace(alert.subject(), alert.started); });
     return starts;
   };

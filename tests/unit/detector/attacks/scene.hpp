@@ -64,7 +64,7 @@ struct Books {
   }
 
   void follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent, Time now) {
-    feed.follow(ingresses, silent, [this](tallycast::Subject it) { return recorder.follows(it); }, now);
+    feed.follow(ingresses, silent, [this](const WholeSubject& it) { return recorder.follows(it); }, now);
   }
 
   void turn(const PrefixTable& table, Time now, Duration to_wall = {}) {

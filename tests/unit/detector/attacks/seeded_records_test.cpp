@@ -450,6 +450,22 @@ TEST(SeededRecords, ARecordSaysSoIfABusyIngressNoLongerHadTheStartOfItsFlood) {
   EXPECT_TRUE(records[0].contains(kMissing)) << records[0];
 }
 
+TEST(SampleBatch, HostsThatShareADigestHaveStreamsOfTheirOwn) {
+  const auto host = [](std::uint64_t low) { return WholeSubject(kFirstTarget, {0, low, 1, 128, true}); };
+  const std::vector<SampleInterest> wishes{{.subject = host(1), .since = kZero}, {.subject = host(2), .since = kZero}};
+  SampleSender sender(0, 1);
+  for (const SampleInterest& wish : read_wishes(write_wishes(wishes, kExactTime), kExactTime, kZero)) {
+    sender.wish(wish, kZero);
+  }
+  const Configuration configuration;
+  sender.cut({nullptr, &configuration, kExactTime}, kZero);
+  SampleFeed feed;
+  feed.take(read_batches(sender.parcel_for(0).bytes, kExactTime).at(0), kZero);
+  EXPECT_EQ(feed.heard_until(host(1), 0), kZero);
+  EXPECT_EQ(feed.heard_until(host(2), 0), kZero);
+  EXPECT_EQ(feed.heard_until(host(3), 0), Time{});
+}
+
 TEST(SampleBatch, OneThatIsCutShortIsRefusedAndOneOfAnotherEraIsLeftOut) {
   BatchWriter writer({3, 1, 1, kZero}, kExactTime);
   writer.add({subject_of(Key{0}), kZero - 1s}, flow_record(100, -1s, 0s).samples, {100ms, 8, 8});
@@ -460,7 +476,7 @@ TEST(SampleBatch, OneThatIsCutShortIsRefusedAndOneOfAnotherEraIsLeftOut) {
   }
   EXPECT_THROW(read_batches('\6' + bytes.substr(1), kExactTime), Error);
   EXPECT_THAT(read_batches(bytes, {.basis = ClockBasis::kHosts, .era = 1}), testing::IsEmpty());
-  for (const char* text : {"", "[]", R"({"version": 6})", R"({"version": 8, "era": 0, "wishes": [["x"]]})"}) {
+  for (const char* text : {"", "[]", R"({"version": 6})", R"({"version": 9, "era": 0, "wishes": [["x"]]})"}) {
     EXPECT_THROW(read_wishes(text, kExactTime, kZero), Error) << text;
   }
 }

@@ -138,7 +138,8 @@ pps = 90000
   nested.flush();
   nested.sampler().end_tick(kNow, kNow);
   const RateTarget target = target_of(Prefix::parse("10.0.0.0/20"), configuration.rules.policy.targets.all()[0].id);
-  const SampledTraffic sampled = sent_by(nested.sampler(), kNow + 10ms, {.target = target}, configuration);
+  const SampledTraffic sampled =
+      sent_by(nested.sampler(), kNow + 10ms, {.subject = WholeSubject(target)}, configuration);
   ASSERT_EQ(sampled.shares.size(), 1);
   EXPECT_EQ(sampled.shares[0].address, Prefix::parse("10.0.0.7").address());
 }

@@ -87,6 +87,22 @@ TEST_F(DropBookTest, DropsOnlyWhatTheLimitCounts) {
   EXPECT_THAT(book.table(now).rules, IsEmpty());
 }
 
+TEST_F(DropBookTest, HostsThatShareADigestAreEachHeldToTheirOwnRate) {
+  use(policed_group("host_pps = 1000\nresponse = 'police'"));
+  const auto twin = [this](const char* address, double packets) {
+    PresentRate rate = target(address, packets);
+    rate.subject = kFirstTarget;
+    return rate;
+  };
+  read({twin("10.0.0.1", 2000), twin("10.0.0.2", 4000)});
+  EXPECT_THAT(pass("10.0.0.1"), DoubleNear(0.5, 1e-9));
+  EXPECT_THAT(pass("10.0.0.2"), DoubleNear(0.25, 1e-9));
+  book.count({}, now += 10s);
+  read({twin("10.0.0.3", 10'000)});
+  EXPECT_EQ(pass("10.0.0.1"), 1);
+  EXPECT_THAT(pass("10.0.0.3"), DoubleNear(0.1, 1e-9));
+}
+
 TEST_F(DropBookTest, CapsEachWindowForAWhileAfterAFloodButOnlyWhileAMeterIsHeard) {
   use(policed_group("host_pps = 1000\nhost_mbps = 8\nwindow_ms = 100\nresponse = 'police'"));
   const auto rules_after = [&](Duration pause) {

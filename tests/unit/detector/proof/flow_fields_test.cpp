@@ -42,8 +42,8 @@ SampledTraffic fetched(const Packet& packet, const std::string& match = "") {
     settings.cluster.replicas.resize(3);
     configuration.rules =
         RulesFile::parse(settings, "version = 1\n[[detect.limit]]\nhost_pps = 1\nmatch = {" + match + "}");
-    interest.target =
-        target_of({packet.destination, packet.destination.width()}, configuration.rules.policy.targets.all()[0].id);
+    interest.subject = WholeSubject(
+        target_of({packet.destination, packet.destination.width()}, configuration.rules.policy.targets.all()[0].id));
   }
   return sent_by(sampler, kNow, interest, configuration);
 }
