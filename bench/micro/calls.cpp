@@ -285,7 +285,7 @@ class Rig {
         }
         adder.mark(now);
         for (const Key key : own.subspan(count % own.size(), kBatch)) {
-          adder.add(key, {64 + (raw(key) % 1024), 1});
+          std::ignore = adder.add(key, {64 + (raw(key) % 1024), 1});
         }
         count += kBatch;
       }

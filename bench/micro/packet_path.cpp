@@ -93,7 +93,7 @@ void add(benchmark::State& state, std::size_t queue) {
   Adder adder(table->keys(), queue);
   time_ticks(state, adder, [&](std::size_t first) {
     for (const Key key : std::span(keys).subspan(first, kFramesPerTick)) {
-      adder.add(key, {64, 1});
+      std::ignore = adder.add(key, {64, 1});
     }
   });
 }

@@ -53,12 +53,12 @@ class TimedReplica {
     };
     adder_.mark(now - (bench::kTick / 2));
     for (const auto& [key, counts] : entries) {
-      adder_.add(key, counts);
+      std::ignore = adder_.add(key, counts);
     }
     for (const Duration before : {bench::kTick * 3 / 4, bench::kTick / 4}) {
       adder_.mark(now - before);
       for (const auto& [key, counts] : floods) {
-        adder_.add(key, counts);
+        std::ignore = adder_.add(key, counts);
       }
     }
     end();

@@ -35,7 +35,7 @@ class Inlet {
     }
   }
   void add(Key key, Counts counts) {
-    adder_->add(key, counts);
+    std::ignore = adder_->add(key, counts);
     if (hosts_ != nullptr) [[unlikely]] {
       add_to_host(key, counts.bytes, counts.packets);
     }

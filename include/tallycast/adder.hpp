@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "tallycast/types.hpp"
@@ -68,7 +69,7 @@ class Adder {
   ~Adder();
 
   /// False, and nothing is added, if the key is out of range or the counts are negative(), or in the child of a fork().
-  bool add(Key key, Counts counts) noexcept {
+  [[nodiscard]] bool add(Key key, Counts counts) noexcept {
     if (raw(key) >= keys_.load(std::memory_order_acquire) || counts.negative()) [[unlikely]] {
       return false;
     }
@@ -78,7 +79,7 @@ class Adder {
     return true;
   }
   /// The same for many, whose keys must be in range.
-  bool add(std::span<const Entry> entries) noexcept;
+  [[nodiscard]] bool add(std::span<const Entry> entries) noexcept;
 
   /// The counts that are added from now on passed at this moment. It need not be later than the last. Counts that are
   /// over 650 ms old, or marked with Time{}, enter the totals but no rate, and a time that has not come is taken for
@@ -97,6 +98,8 @@ class Adder {
   void collect_packed(const TakePacked& take);
   void collect(const Take& take);
   [[nodiscard]] bool is_marked() const { return is_marked_.load(std::memory_order_relaxed); }
+  /// Takes counts that have been checked once already. They may be sums of any size, since those wrap as totals do.
+  void add_sums(std::span<const Entry> entries) noexcept;
   /// For one thread at a time, while others add and collect.
   void grow(std::uint32_t keys);
 

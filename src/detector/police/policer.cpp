@@ -58,7 +58,8 @@ Policer::Policer(const Cluster& cluster, Replica& replica, std::string_view vari
 }
 
 bool Policer::admit(Adder& adder, Key key, Counts counts) const noexcept {
-  adder.add(key, counts);
+  // What the adder refuses is in no rate, and the packet still needs its answer.
+  std::ignore = adder.add(key, counts);
   return state_->gate.admits(key);
 }
 

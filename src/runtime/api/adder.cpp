@@ -243,6 +243,11 @@ bool Adder::add(std::span<const Entry> entries) noexcept {
   if (keys_ == 0 || bits.negative()) {
     return false;
   }
+  add_sums(entries);
+  return true;
+}
+
+void Adder::add_sums(std::span<const Entry> entries) noexcept {
   while (!entries.empty()) {
     const std::size_t head = head_.load(std::memory_order_relaxed);
     const std::size_t count = std::min({entries.size(), end_ - head, queue_.size() - (head & mask_)});
@@ -257,7 +262,6 @@ bool Adder::add(std::span<const Entry> entries) noexcept {
     }
     entries = entries.subspan(std::max<std::size_t>(count, 1));
   }
-  return true;
 }
 
 void Adder::collect(const Take& take) {

@@ -48,7 +48,7 @@ void TickSource::grow(std::uint32_t variable, std::uint32_t keys, const std::fun
     also();
     Variable& grown = variables_[variable];
     if (grown.ended) {
-      grown.ended->collect([&](std::span<const Entry> entries, std::optional<Period>) { ended->add(entries); });
+      grown.ended->collect([&](std::span<const Entry> entries, std::optional<Period>) { ended->add_sums(entries); });
     }
     grown.ended.swap(ended);
     ticker_->signaller().grow(variable, keys);
@@ -254,7 +254,7 @@ void TickSource::signal_tick() {
   }
   fast_->flush();
   for (std::uint32_t index = 0; index < variable_count_; ++index) {
-    variables_[index].ended->add(ticker_->signaller().ended(index));
+    variables_[index].ended->add_sums(ticker_->signaller().ended(index));
   }
   ended_until_ = collected_until_;
 }

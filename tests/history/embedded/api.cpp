@@ -55,7 +55,7 @@ class Cpp final : public Api {
       } else if (passed) {
         adder.mark(passed->from, passed->to);
       }
-      adder.add(key, {packets * kPacketBytes, packets});
+      std::ignore = adder.add(key, {packets * kPacketBytes, packets});
     };
   }
   bool ready() override { return replica_.status().ready; }

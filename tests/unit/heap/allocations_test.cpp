@@ -31,7 +31,7 @@ TEST_P(Allocations, NoneComeOfThirtyTicksInARowWithTheirDigestsAndHellos) {
     adder.mark(now);
     for (std::uint32_t left = GetParam().adds; left > 0; --left) {
       key += 7919;
-      adder.add(Key{key % kKeys}, {64 + (key % 1400), 1});
+      EXPECT_TRUE(adder.add(Key{key % kKeys}, {64 + (key % 1400), 1}));
     }
   });
   replica.start();

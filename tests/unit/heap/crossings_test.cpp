@@ -49,7 +49,7 @@ TEST_P(Crossings, NoneComeOfAddingPublishingReadingOrAskingForTheStatus) {
   Adder& adder = replica->variable("traffic").make_adder();
   const auto use = [&] {
     for (std::uint32_t round = 0; round < 20; ++round) {
-      adder.add(Key{round}, {100, 1});
+      EXPECT_TRUE(adder.add(Key{round}, {100, 1}));
       save(*replica, round, {100, 1});
       EXPECT_TRUE(eventually([&] { return total(*replica, round).packets > 0; }));
       EXPECT_TRUE(replica->status().ready);

@@ -83,7 +83,7 @@ TEST_P(Growth, ABusyAdderTakesTheNewKeys) {
   {
     const std::jthread packets([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
-        adder.add(Key{0}, kOne);
+        EXPECT_TRUE(adder.add(Key{0}, kOne));
         added += adder.add(Key{kGrown - 1}, kOne) ? 1 : 0;
       }
     });
@@ -353,7 +353,7 @@ TEST_F(Library, AnObserverSeesOnlyTheKeysThatItsReplicaHasLearnedOf) {
   const auto writer = join(0);
   ASSERT_TRUE(eventually([&] { return reader.caught_up(); }));
   ASSERT_TRUE(writer->declare({"traffic", kGrown}, kPatience) && writer->declare({"errors", 1}, kPatience));
-  writer->variable("errors").make_adder().add(Key{0}, kOne);
+  EXPECT_TRUE(writer->variable("errors").make_adder().add(Key{0}, kOne));
   // A publish does not wait for the tick that takes the add.
   ASSERT_TRUE(eventually(
       [&] { return writer->variable("errors").read(std::array{Key{0}}).value().even_if_stale()[0] == kOne; }));

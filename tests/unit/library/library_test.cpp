@@ -31,7 +31,7 @@ TEST_F(Library, AddersLoseNothingWhenTheirQueuesOverflow) {
     for (int thread = 0; thread < 2; ++thread) {
       threads.emplace_back([&adder = writer->variable("traffic").make_adder(16)] {
         for (std::uint64_t add = 0; add < kRounds * kKeys; ++add) {
-          adder.add(static_cast<Key>(add % kKeys), {100, 1});
+          EXPECT_TRUE(adder.add(static_cast<Key>(add % kKeys), {100, 1}));
         }
       });
     }

@@ -44,7 +44,7 @@ TEST_F(Library, AnOverrideThatCallsItsBaseIsStillCalledForEachTickBeforeItIsCut)
   struct Polite : Observer {
     void on_tick(Time due, Time now) override {
       Observer::on_tick(due, now);
-      adder->add(Key{++ticks}, {1, 1});
+      EXPECT_TRUE(adder->add(Key{++ticks}, {1, 1}));
     }
     void on_published(const PublishedUpdate& update) override {
       if (!update.entries.empty() && !update.drained) {
@@ -93,17 +93,17 @@ TEST_F(Library, AStoppingReplicaIsSilentAndSavesWhatIsAddedMeanwhile) {
   for (const std::size_t id : {0, 1}) {
     TestHooks::cut(*witness(id), true, true);
   }
-  adder.add(Key{1}, {10, 1});
+  EXPECT_TRUE(adder.add(Key{1}, {10, 1}));
   std::future<bool> stopped = std::async(std::launch::async, [&] { return writer->stop(60s); });
   EXPECT_TRUE(eventually([&] { return !writer->status().ready && is_silent; }));
-  adder.add(Key{1}, {10, 1});
+  EXPECT_TRUE(adder.add(Key{1}, {10, 1}));
   std::this_thread::sleep_for(100ms);
   for (const std::size_t id : {0, 1}) {
     TestHooks::cut(*witness(id), false, false);
   }
   EXPECT_TRUE(stopped.get());
   EXPECT_TRUE(eventually([&] { return total(reader, 1) == Counts{20, 2}; }));
-  adder.add(Key{1}, {10, 1});
+  EXPECT_TRUE(adder.add(Key{1}, {10, 1}));
   EXPECT_FALSE(writer->stop(0s));
 }
 
@@ -280,7 +280,7 @@ TEST_F(Library, WhatAHookFetchesIsSpreadOverItsTick) {
   Adder& adder = replica.variable("traffic").make_adder();
   replica.before_tick([&adder, last = Clock::now()](Time, Time now) mutable {
     const std::chrono::duration<double> passed = now - std::exchange(last, now);
-    adder.add(Key{1}, {0, static_cast<std::uint64_t>(0.7 * kLimit * passed.count())});
+    EXPECT_TRUE(adder.add(Key{1}, {0, static_cast<std::uint64_t>(0.7 * kLimit * passed.count())}));
   });
   replica.observe(meter);
   replica.start();
@@ -313,16 +313,16 @@ TEST_P(Stop, OutlastsItsLimitWhileTheBacklogShrinks) {
   if (GetParam()) {
     ASSERT_TRUE(eventually([&] {
       for (std::uint32_t key = 0; key < 1000; ++key) {
-        adder.add(Key{key}, {1, 1});
+        EXPECT_TRUE(adder.add(Key{key}, {1, 1}));
       }
       return adder.add(Key{kKeys - 1}, {1, 1}) && replica->status().metric("held_keys") > 1000;
     }));
   }
   std::future<bool> stopped = std::async(std::launch::async, [&] {
     for (std::uint32_t key = 0; !GetParam() && key < 4000; ++key) {
-      adder.add(Key{key}, {std::uint64_t{INT64_MAX} - key, std::uint64_t{INT64_MAX} - key});
+      EXPECT_TRUE(adder.add(Key{key}, {std::uint64_t{INT64_MAX} - key, std::uint64_t{INT64_MAX} - key}));
     }
-    adder.add(Key{kKeys - 1}, {1, 1});
+    EXPECT_TRUE(adder.add(Key{kKeys - 1}, {1, 1}));
     return replica->stop(kLimit);
   });
   ASSERT_TRUE(eventually([&] {
@@ -361,7 +361,7 @@ TEST_F(Unstarted, ADestructorThatLosesCountsSaysSo) {
   testing::internal::CaptureStderr();
   {
     const Replica replica(cluster, 0);
-    replica.variable("traffic").make_adder().add(Key{1}, {10, 1});
+    EXPECT_TRUE(replica.variable("traffic").make_adder().add(Key{1}, {10, 1}));
   }
   EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("before all of its counts were saved"));
 }

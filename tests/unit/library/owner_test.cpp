@@ -103,7 +103,7 @@ TEST_F(Owner, TicksGoOnWhileHeldCountsMoveToOtherKeys) {
   Adder& adder = traffic.make_adder();
   adder.mark(Time{});
   for (std::uint32_t key = 0; key < kKeys; ++key) {
-    adder.add(Key{key}, {key, 1});
+    EXPECT_TRUE(adder.add(Key{key}, {key, 1}));
   }
   traffic.move_held([this](Key key) {
     EXPECT_TRUE(raw(key) % 3000 != 0 || ticks_go_on());

@@ -18,7 +18,7 @@ class Flood final : public Observer {
   explicit Flood(Replica& replica) : adder_(&replica.variable("traffic").make_adder()) { replica.observe(*this); }
   void on_tick(Time /*due*/, Time /*now*/) override {
     thread = std::this_thread::get_id();
-    adder_->add(kBusy, {0, is_on ? 100'000U : 1U});
+    EXPECT_TRUE(adder_->add(kBusy, {0, is_on ? 100'000U : 1U}));
   }
   [[nodiscard]] bool works_with_sums() const override { return true; }
 

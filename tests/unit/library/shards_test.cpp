@@ -100,7 +100,7 @@ TEST_P(Shards, APublishIsSavedInEachOfItsShardsAndReadUnderTheSameKeys) {
   for (std::size_t index = 0; index < kEdges.size(); ++index) {
     EXPECT_EQ(cluster.shard_of("traffic", kEdges[index]), index / 2);
     expected.insert(cluster.topic_of("traffic", kEdges[index]));
-    writer->variable("traffic").make_adder().add(kEdges[index], {raw(kEdges[index]) + 1, 1});
+    EXPECT_TRUE(writer->variable("traffic").make_adder().add(kEdges[index], {raw(kEdges[index]) + 1, 1}));
   }
   EXPECT_EQ(acknowledged, expected);
   EXPECT_TRUE(reads(*reader, kEdges, 2));
@@ -140,7 +140,7 @@ TEST_P(Shards, OneThatIsDownDelaysNoOtherAndOnlyThePartOfAPublishThatNeedsItIsRe
       save_all(*writer, std::span(kEdges).subspan(2 * part, 2));
     }
   }
-  traffic.make_adder().add(kEdges[2], {raw(kEdges[2]) + 1, 1});
+  EXPECT_TRUE(traffic.make_adder().add(kEdges[2], {raw(kEdges[2]) + 1, 1}));
   constexpr std::array kElsewhere{kEdges[0], kEdges[1], kEdges[4], kEdges[5]};
   EXPECT_TRUE(reads(*reader, kElsewhere, 2));
   EXPECT_TRUE(eventually([&] {

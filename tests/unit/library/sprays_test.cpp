@@ -23,7 +23,7 @@ TEST_P(Sprays, ATickThatDoesNotEndSaysSoInItsMiddleAndLosesNoCount) {
   replica.before_tick([&](Time /*due*/, Time now) {
     for (adder.mark(now - GetParam()); sprays; ++rounds) {
       for (std::uint32_t key = 0; key < kKeys; ++key) {
-        adder.add(Key{key}, {64, 1});
+        EXPECT_TRUE(adder.add(Key{key}, {64, 1}));
       }
     }
   });

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 TEST_F(Library, StopSavesWhatWasAddedAndIsFinal) {
   const auto writer = join(0);
-  writer->variable("traffic").make_adder().add(Key{1}, {10, 1});
+  EXPECT_TRUE(writer->variable("traffic").make_adder().add(Key{1}, {10, 1}));
   std::future<PublishResult> pending = publish(*writer, 1, {5, 1});
   ASSERT_TRUE(writer->stop(Duration::max()));
   EXPECT_EQ(pending.get().outcome, Outcome::kSaved);
@@ -24,7 +24,7 @@ TEST_F(Library, StopSavesWhatWasAddedAndIsFinal) {
 
 TEST_F(Library, ThreadsThatStopAReplicaTogetherAllWaitForTheSave) {
   const auto writer = join(0);
-  writer->variable("traffic").make_adder().add(Key{1}, {10, 1});
+  EXPECT_TRUE(writer->variable("traffic").make_adder().add(Key{1}, {10, 1}));
   std::array<std::future<bool>, 4> stops;
   for (std::future<bool>& stop : stops) {
     stop = std::async(std::launch::async, [&] { return writer->stop(60s); });
@@ -37,7 +37,7 @@ TEST_F(Library, ThreadsThatStopAReplicaTogetherAllWaitForTheSave) {
 TEST_F(Unstarted, AReplicaThatNeverStartedStopsAtOnceAndSaysWhatIsUnsaved) {
   EXPECT_TRUE(Replica(cluster, 0).stop(24h));
   Replica replica(cluster, 0);
-  replica.variable("traffic").make_adder().add(Key{1}, {10, 1});
+  EXPECT_TRUE(replica.variable("traffic").make_adder().add(Key{1}, {10, 1}));
   EXPECT_FALSE(replica.stop(24h));
 }
 
@@ -84,7 +84,7 @@ TEST_F(Library, AnObserverMayAddFarMoreInATickThanItsAdderHolds) {
   struct Feeder : Observer {
     void on_tick(Time /*due*/, Time /*now*/) override {
       for (; added < 1000; ++added) {
-        adder->add(Key{added % 3}, {100, 1});
+        EXPECT_TRUE(adder->add(Key{added % 3}, {100, 1}));
       }
     }
     Adder* adder = nullptr;

@@ -35,7 +35,7 @@ class HeavyTaker : public Unstarted, public testing::WithParamInterface<bool> {
     writer.before_tick([this, &adder](Time, Time) {
       if (adds && added++ < kTicks) {
         for (std::uint32_t key = 0; key < kKeys; key += kKeys / kTopics) {
-          adder.add(Key{key}, {1, 1});
+          EXPECT_TRUE(adder.add(Key{key}, {1, 1}));
         }
       }
     });

@@ -70,11 +70,11 @@ TEST_F(Dates, ABacklogIsJudgedByItsMarksAndAllOfItIsInTheTotals) {
     const Time now = Clock::now();
     for (Duration ago = 200ms; ago > 0ms; ago -= 1ms) {
       adder.mark(now - ago);
-      adder.add(kVictim, {1, kPacketsPerMs * 8 / 10});
+      EXPECT_TRUE(adder.add(kVictim, {1, kPacketsPerMs * 8 / 10}));
     }
     adder.mark(Time{});
     other.mark(Time{});
-    other.add(kVictim, {1, 1000 * kPacketsPerMs});
+    EXPECT_TRUE(other.add(kVictim, {1, 1000 * kPacketsPerMs}));
     await_meter(other);
   }
   EXPECT_FALSE(flagged);
@@ -91,7 +91,7 @@ TEST_F(Dates, WhatOverflowsIsNotLaidOnTrafficThatPassedBetweenItsMarks) {
   for (Duration ago = 36ms; ago > 0ms; ago -= 1ms) {
     Adder& adder = ago > 2ms && ago < 20ms ? other : small;
     adder.mark(now - ago);
-    adder.add(kVictim, {1, kPacketsPerMs * 9 / 10});
+    EXPECT_TRUE(adder.add(kVictim, {1, kPacketsPerMs * 9 / 10}));
   }
   std::this_thread::sleep_for(50ms);
   await_meter(other);
@@ -108,7 +108,7 @@ TEST_F(Dates, TheWeakestFloodIsFlaggedThoughAHookFetchesItWithNoMarks) {
   };
   replica.before_tick([&, fetched = std::optional<std::uint64_t>()](Time, Time now) mutable {
     const std::uint64_t packets = passed_by(now);
-    adder.add(kVictim, {0, packets - std::exchange(fetched, packets).value_or(packets)});
+    EXPECT_TRUE(adder.add(kVictim, {0, packets - std::exchange(fetched, packets).value_or(packets)}));
   });
   replica.start();
   EXPECT_TRUE(eventually([&] { return flagged.load(); }));
@@ -127,7 +127,7 @@ TEST_F(Dates, AHooksBacklogTakesBoundedMemoryAndIsAllCounted) {
   std::atomic<std::uint64_t> backlog = 0;
   replica.before_tick([&](Time, Time) {
     for (std::uint64_t left = backlog.exchange(0); left > 0; --left) {
-      adder.add(kVictim, {1, 1});
+      EXPECT_TRUE(adder.add(kVictim, {1, 1}));
     }
   });
   replica.start();
@@ -163,7 +163,8 @@ TEST_F(Dates, AnObserverThatAddsAtEachTickIsDatedByAllOfIt) {
       // Every fourth tick is late, and so has more.
       std::this_thread::sleep_for(++ticks % 4 == 0 ? 8ms : 0ms);
       const Time now = Clock::now();
-      adder->add(kVictim, {0, static_cast<std::uint64_t>((now - std::exchange(last, now)) / 1us) * 6 / 10});
+      EXPECT_TRUE(
+          adder->add(kVictim, {0, static_cast<std::uint64_t>((now - std::exchange(last, now)) / 1us) * 6 / 10}));
     }
     Adder* adder = nullptr;
     Time last = Clock::now();
@@ -198,7 +199,7 @@ TEST_F(Dates, SignalsLeaveWhileTheFirstThreadIsStuckAndItsCountsAreKept) {
     // It is read once, so that a tick adds to every key or to none.
     if (stuck.is_stuck) {
       for (std::uint32_t key = 0; key < kKeys; ++key) {
-        adder.add(Key{key}, {1, Key{key} == kVictim ? 1000 * kPacketsPerMs : 0});
+        EXPECT_TRUE(adder.add(Key{key}, {1, Key{key} == kVictim ? 1000 * kPacketsPerMs : 0}));
       }
       ++ticks;
     }
@@ -279,7 +280,7 @@ TEST_F(Library, ALongReadIsOfOneInstantHasTheAgeOfItsReturnAndLetsTicksPass) {
   Replica replica(cluster, 0);
   const Variable traffic = replica.variable("traffic");
   Adder& adder = traffic.make_adder();
-  replica.before_tick([&](Time, Time) { adder.add(Key{0}, {1, 1}); });
+  replica.before_tick([&](Time, Time) { EXPECT_TRUE(adder.add(Key{0}, {1, 1})); });
   replica.observe(ticks);
   replica.start();
   ASSERT_TRUE(eventually([&] { return replica.status().ready; }));

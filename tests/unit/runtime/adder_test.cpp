@@ -13,18 +13,18 @@ using namespace std::chrono_literals;
 
 TEST(Adder, HandsOverEachCountWithItsMark) {
   Adder adder(10, 16);
-  adder.add(Key{0}, {1, 1});
+  EXPECT_TRUE(adder.add(Key{0}, {1, 1}));
   adder.mark(Time(5s));
   adder.mark(Time(1s), Time(2s));
-  adder.add(std::array{Entry{Key{1}, {1, 1}}, Entry{Key{2}, {1, 1}}});
+  EXPECT_TRUE(adder.add(std::array{Entry{Key{1}, {1, 1}}, Entry{Key{2}, {1, 1}}}));
   adder.mark(Time(3s));
-  adder.add(Key{3}, {1, 1});
+  EXPECT_TRUE(adder.add(Key{3}, {1, 1}));
   std::vector<std::optional<Period>> dates;
   const auto note = [&](std::span<const Entry> entries, std::optional<Period> passed) {
     dates.insert(dates.end(), entries.size(), passed);
   };
   adder.collect(note);
-  adder.add(Key{4}, {1, 1});
+  EXPECT_TRUE(adder.add(Key{4}, {1, 1}));
   adder.collect(note);
   const Period span{Time(1s), Time(2s)};
   const Period moment{Time(3s), Time(3s)};
@@ -44,8 +44,8 @@ TEST(Adder, QueuesCountsExactlyOnBothSidesOfEveryWidth) {
         added.push_back({Key{nth * bytes_bits}, counts});
       }
     }
-    adder.add(added.front().key, added.front().counts);
-    adder.add(std::span(added).subspan(1));
+    EXPECT_TRUE(adder.add(added.front().key, added.front().counts));
+    EXPECT_TRUE(adder.add(std::span(added).subspan(1)));
     std::vector<Entry> taken;
     adder.collect([&](std::span<const Entry> entries, std::optional<Period>) {
       taken.insert(taken.end(), entries.begin(), entries.end());
@@ -60,7 +60,7 @@ TEST(Adder, KeepsBytesAndPacketsTogetherWhateverTheirSizeWhileItOverflows) {
   Adder adder(3, 2);
   std::jthread adding([&] {
     for (std::uint64_t nth = 0; nth < kAdds; ++nth) {
-      adder.add(static_cast<Key>(nth % 3), {1000 * packets_of(nth), packets_of(nth)});
+      EXPECT_TRUE(adder.add(static_cast<Key>(nth % 3), {1000 * packets_of(nth), packets_of(nth)}));
     }
   });
   std::uint64_t left = 0;
@@ -83,12 +83,12 @@ TEST(Adder, KeepsBytesAndPacketsTogetherWhateverTheirSizeWhileItOverflows) {
 
 TEST(Adder, WhatIsQueuedDuringACollectionIsNotOvertakenByWhatOverflows) {
   Adder adder(1, 2);
-  adder.add(Key{0}, {1, 1});
+  EXPECT_TRUE(adder.add(Key{0}, {1, 1}));
   Counts taken;
   adder.collect([&](std::span<const Entry> entries, std::optional<Period>) {
     if (taken == Counts{}) {
-      adder.add(Key{0}, {2, 1});
-      adder.add(Key{0}, {4, 1});
+      EXPECT_TRUE(adder.add(Key{0}, {2, 1}));
+      EXPECT_TRUE(adder.add(Key{0}, {4, 1}));
     }
     std::ranges::for_each(entries, [&](const Entry& entry) { taken += entry.counts; });
   });
@@ -104,7 +104,7 @@ TEST(Adder, EachCollectionEndsWithAKeysFirstAddsWhateverTheirSize) {
   Adder adder(1, 2);
   const std::jthread adding([&] {
     for (std::uint64_t nth = 1; nth <= kAdds; ++nth) {
-      adder.add(Key{0}, {sums[nth] - sums[nth - 1], 1});
+      EXPECT_TRUE(adder.add(Key{0}, {sums[nth] - sums[nth - 1], 1}));
     }
   });
   for (Counts taken; taken.packets < kAdds;) {
@@ -124,7 +124,7 @@ TEST(Adder, LosesNothingAndDatesNothingOutsideItsTimeWhileItOverflows) {
       // Marks need not rise.
       const std::uint32_t key = nth % 97 == 0 ? nth * 7919 % kAdds : nth;
       adder.mark(Time(key * 1ms));
-      adder.add(Key{key}, {1, 1});
+      EXPECT_TRUE(adder.add(Key{key}, {1, 1}));
     }
   });
   for (std::uint64_t taken = 0; taken < kAdds && !HasFailure();) {
