@@ -12,7 +12,7 @@ namespace tallycast::detector {
 /// A datagram's place among those that its router numbers together. It is the same at every replica that gets it.
 struct DatagramMark {
   /// IPFIX and NetFlow 5 number their records, and the others their datagrams.
-  [[nodiscard]] bool numbers_records() const { return stream >> 32U == 10 || stream >> 32U == 5; }
+  [[nodiscard]] bool numbers_records() const { return part >> 32U == 10 || part >> 32U == 5; }
   /// Negative if this one's is the lower.
   [[nodiscard]] std::int32_t numbers_past(const DatagramMark& other) const {
     return static_cast<std::int32_t>(number - other.number);
@@ -22,7 +22,7 @@ struct DatagramMark {
   }
 
   /// A sub-agent of sFlow, or an observation domain below its protocol's version.
-  std::uint64_t stream = 0;
+  std::uint64_t part = 0;
   std::uint32_t number = 0;
   /// The router's uptime, or the time of export. It wraps.
   std::uint32_t clock_ms = 0;

@@ -40,8 +40,8 @@ DatagramTicket ExporterGate::hear(const Router& router, Arrived datagram) {
   if (state() != State::kHolder || datagram.time >= granted_until_) {
     const bool is_moving = state() == State::kHeir || state() == State::kForcing;
     // A replica that starts may find that one standby has its routers, and that another has not.
-    const std::uint32_t kind = ((router.standby.value_or(router.owner) * 8U) + raw(state())) * 2U +
-                               (standing_.is_declared ? 1 : 0);
+    const std::uint32_t kind =
+        ((router.standby.value_or(router.owner) * 8U) + raw(state())) * 2U + (standing_.is_declared ? 1 : 0);
     ticket.kept = kept_.add(datagram, is_moving ? kMostKeptBytesInMove : kMostKeptBytes, kind);
   }
   return ticket;

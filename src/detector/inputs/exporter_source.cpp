@@ -130,7 +130,8 @@ void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arriv
     if (header) {
       tally.gates().note_stranger(sender, options_.protocol, now);
     }
-  } else if (!header || !take({bytes, socket, arrival, *router, tally.gates().hear(sender, {header->mark, arrival, digest_of(socket)})},
+  } else if (!header || !take({bytes, socket, arrival, *router,
+                               tally.gates().hear(sender, {header->mark, arrival, digest_of(socket)})},
                               now, tally)) {
     ++tally.counters().malformed;
     unreadable_count_ = unreadable_.at(now) ? unreadable_count_ + 1 : 1;

@@ -39,7 +39,8 @@ bool may_lag(const Arrived& datagram, const Arrived& end) {
 
 }  // namespace
 
-Handover::Handover(const OwnerCut& cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now)
+Handover::Handover(const OwnerCut& cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept,
+                   Time now)
     : since_(cut.since),
       same_datagrams_(same_datagrams),
       over_(std::max(now, cut.since) + kLongestLag),
@@ -48,7 +49,7 @@ Handover::Handover(const OwnerCut& cut, bool same_datagrams, const Ends& before,
     ends_.push_back({end});
     last_there_ = std::max(last_there_, end.time);
   }
-  std::ranges::sort(ends_, {}, [](const End& end) { return std::pair(end.last.mark.stream, end.last.socket); });
+  std::ranges::sort(ends_, {}, [](const End& end) { return std::pair(end.last.mark.part, end.last.socket); });
   for (const Arrived& datagram : before) {
     if (End* const end = end_like(datagram); end != nullptr && datagram.mark.number != 0) {
       meet(*end, datagram);
@@ -69,11 +70,11 @@ Handover::Handover(const OwnerCut& cut, bool same_datagrams, const Ends& before,
 }
 
 std::span<Handover::End> Handover::ends_of(std::uint64_t part) {
-  return std::ranges::equal_range(ends_, part, {}, [](const End& end) { return end.last.mark.stream; });
+  return std::ranges::equal_range(ends_, part, {}, [](const End& end) { return end.last.mark.part; });
 }
 
 std::span<Handover::End> Handover::ends_for(const Arrived& datagram) {
-  const std::span<End> of_part = ends_of(datagram.mark.stream);
+  const std::span<End> of_part = ends_of(datagram.mark.part);
   const std::span<End> of_socket =
       std::ranges::equal_range(of_part, datagram.socket, {}, [](const End& end) { return end.last.socket; });
   return of_socket.empty() ? of_part : of_socket;
@@ -113,7 +114,7 @@ Fate Handover::judge(const Arrived& datagram) {
   }
   Stream& stream = streams_[datagram.stream];
   stream.first = stream.first.value_or(datagram.mark);
-  Socket& socket = sockets_.try_emplace({datagram.mark.stream, datagram.socket}, Socket{datagram.mark}).first->second;
+  Socket& socket = sockets_.try_emplace({datagram.mark.part, datagram.socket}, Socket{datagram.mark}).first->second;
   if (same != nullptr && !same->is_ambiguous && (datagram.mark.number != 0 || time == same->came)) {
     same->is_reached = true;
     stream.is_past_end = stream.is_past_end || same == stream.end;
@@ -151,7 +152,7 @@ Fate Handover::judge_by_numbers(const Arrived& datagram, const Stream& stream) {
     return !other.came && other.last.time + kPathsDiffer >= end.time && may_lag(datagram, other.last) &&
            (other.last.socket == end.socket || is_of_same_run(other.last, end));
   };
-  return follows && std::ranges::none_of(ends_of(end.mark.stream), may_be_later_end) ? Fate::kCounted : Fate::kLeftOut;
+  return follows && std::ranges::none_of(ends_of(end.mark.part), may_be_later_end) ? Fate::kCounted : Fate::kLeftOut;
 }
 
 Fate Handover::judge_by_all(const Arrived& datagram, std::span<const End> ends, const DatagramMark& first) const {
@@ -163,7 +164,8 @@ Fate Handover::judge_by_all(const Arrived& datagram, std::span<const End> ends, 
   }
   std::optional<Fate> fate;
   // One that had stopped well before the stream that this goes on from is of an earlier life.
-  for (const End& end : ends | std::views::filter([&](const End& one) { return one.last.time + kPathsDiffer >= own; })) {
+  for (const End& end :
+       ends | std::views::filter([&](const End& one) { return one.last.time + kPathsDiffer >= own; })) {
     const Fate one = end.came && !end.is_ambiguous ? judge_by_arrival(datagram, end.last, *end.came, end.is_reached)
                                                    : judge_by_time(datagram, end.last, first, own.has_value());
     fate = fate.value_or(one) == one ? one : Fate::kLeftOut;

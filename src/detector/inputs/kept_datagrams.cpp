@@ -12,7 +12,9 @@ constexpr std::size_t kMostPiles = 128;
 /// They take a millisecond or two.
 constexpr std::size_t kSettledAtOnce = 32'768;
 
-bool has_counts(const std::shared_ptr<KeptDatagram>& kept) { return !kept->sums.counts.empty() || kept->pool != nullptr; }
+bool has_counts(const std::shared_ptr<KeptDatagram>& kept) {
+  return !kept->sums.counts.empty() || kept->pool != nullptr;
+}
 
 }  // namespace
 

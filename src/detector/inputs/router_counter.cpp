@@ -1,5 +1,6 @@
 #include "detector/inputs/router_counter.hpp"
 
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 
 namespace tallycast::detector {
@@ -22,7 +23,7 @@ std::uint64_t RouterCounter::half_of(const Packet& packet) {
     return packets / 2;
   }
   turns_.resize(kTurns);
-  const std::size_t place = packet.destination.hash() % kTurns;
+  const std::size_t place = absl::HashOf(packet.destination.high, packet.destination.low) % kTurns;
   turns_[place].flip();
   // Half of the places begin by rounding up, which is fair to destinations that are seen only once.
   return (packets / 2) + (turns_[place] == (place % 2 == 0) ? 1 : 0);

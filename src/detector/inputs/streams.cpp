@@ -40,9 +40,10 @@ bool precedes(const DatagramMark& first, const DatagramMark& second) {
 }
 
 bool Streams::add(Arrived& datagram) {
-  const auto part = parts_.try_emplace(datagram.mark.stream).first;
+  const auto part = parts_.try_emplace(datagram.mark.part).first;
   Ends& ends = part->second;
-  const auto nearest = std::ranges::min_element(ends, {}, [&](const auto& end) { return distance_from(end, datagram); });
+  const auto nearest =
+      std::ranges::min_element(ends, {}, [&](const auto& end) { return distance_from(end, datagram); });
   if (nearest != ends.end() && distance_from(*nearest, datagram) != kApart) {
     datagram.stream = nearest->stream;
     if (datagram.mark.numbers_past(nearest->mark) < 0) {

@@ -1,6 +1,7 @@
 #include "detector/inputs/tally.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace tallycast::detector {
@@ -9,7 +10,7 @@ namespace {
 /// Counts with no time are in no rate. Until an add has carried that mark, the replica wakes to date them.
 Adder& untimed(Adder& adder) {
   adder.mark(Time{}, Time{});
-  adder.add(Key{}, {});
+  std::ignore = adder.add(Key{}, {});
   return adder;
 }
 
@@ -139,7 +140,8 @@ void TrafficTally::settle(Fate fate, const KeptCount& count) {
     add_untimed(*address, count.counts);
   } else {
     date({});
-    traffic_->add(count.key, count.counts);
+    // It refuses only kNoKey.
+    std::ignore = traffic_->add(count.key, count.counts);
   }
   if (!count.is_signalled && is_tracked) {
     counters_.matched += count.samples;
@@ -153,7 +155,7 @@ void TrafficTally::settle(Fate fate, const KeptCount& count) {
 void TrafficTally::add_untimed(const Address& address, Counts counts) {
   const Key key = key_of(address);
   date({});
-  traffic_->add(key, counts);
+  std::ignore = traffic_->add(key, counts);
   if (early_) {
     early_->note(address, key, counts);
   }

@@ -14,6 +14,7 @@ void plan_bequests(std::uint16_t id, OwnerTable& table, const OwnerTable::Places
 /// Once the witnesses have that table, and the gates follow it. Makes the next bequest, and says whether there is one.
 bool make_bequest(Estate& estate, Time unix_now);
 /// The same, at a replica that still reads its inputs.
-void inherit_bequests(std::uint16_t id, const OwnerTable& table, const OwnerTable::Places& places, ExporterGates& gates, Time now);
+void inherit_bequests(std::uint16_t id, const OwnerTable& table, const OwnerTable::Places& places, ExporterGates& gates,
+                      Time now);
 
 }  // namespace tallycast::detector

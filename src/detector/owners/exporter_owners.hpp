@@ -28,8 +28,8 @@ class ExporterOwners final : private Ownership::Host {
   /// While the inputs still run. Lends routers to their standbys, and waits while moves get on.
   void await_heirs();
   /// Once the inputs have stopped. Counts what waits, and passes on the routers that are declared elsewhere. False if
-  /// counts still wait after `limit`, or the witnesses could not be told of those routers, or of records that lack their
-  /// template.
+  /// counts still wait after `limit`, or the witnesses could not be told of those routers, or of records that lack
+  /// their template.
   bool stop(Duration limit);
 
   void report(const InputSnapshot& inputs, NodeReport& report) const;

@@ -96,7 +96,7 @@ class TableFields {
       time(cut.since);
       time(cut.made);
       each<Arrived>(cut.ends, [&](auto& end) {
-        (*io_)(U48(end.mark.stream), end.mark.number, end.mark.clock_ms, end.mark.print, end.socket);
+        (*io_)(U48(end.mark.part), end.mark.number, end.mark.clock_ms, end.mark.print, end.socket);
         time(end.time);
       });
     });
@@ -260,9 +260,9 @@ OwnerTable::Places OwnerTable::places_of(const Routers& routers) const {
 }
 
 std::size_t OwnerTable::ends() const {
-  return std::accumulate(holdings.begin(), holdings.end(), std::size_t{0}, [](std::size_t sum, const RouterHolding& one) {
-    return sum + (one.cut ? one.cut->ends.size() : 0);
-  });
+  return std::accumulate(
+      holdings.begin(), holdings.end(), std::size_t{0},
+      [](std::size_t sum, const RouterHolding& one) { return sum + (one.cut ? one.cut->ends.size() : 0); });
 }
 
 }  // namespace tallycast::detector

@@ -51,13 +51,15 @@ void shorten(OwnerCut& cut) { cut = {std::max(cut.since, cut.made), cut.made}; }
 
 /// The replica that is to hold it.
 std::uint16_t wanted_for(const Router& router, const OwnerTable& table, std::span<const std::size_t> places) {
-  return !places.empty() && table.holdings[places.front()].is_lent ? router.standby.value_or(router.owner) : router.owner;
+  return !places.empty() && table.holdings[places.front()].is_lent ? router.standby.value_or(router.owner)
+                                                                   : router.owner;
 }
 
 /// Whether the table has each of its senders.
 bool is_entered(const Router& router, const OwnerTable& table, std::span<const std::size_t> places) {
   const auto is_held = [&](const Sender& sender) {
-    return std::ranges::any_of(places, [&](std::size_t at) { return std::ranges::count(table.holdings[at].senders, sender); });
+    return std::ranges::any_of(places,
+                               [&](std::size_t at) { return std::ranges::count(table.holdings[at].senders, sender); });
   };
   return (!places.empty() && table.holdings[places.front()].senders == router.senders) ||
          std::ranges::all_of(router.senders, is_held);
@@ -197,7 +199,8 @@ void Ownership::renew(ExporterGates& gates, const GrantBasis& basis, Time asked)
 bool Ownership::owes_routers(ExporterGates& gates) const {
   bool owes = false;
   gates.each([&](const Router& router, const ExporterGate& gate) {
-    const bool is_to_stay = router.owner == id_ && gate.standing().is_declared && !(is_lending_ && router.standby && gate.standing().heard);
+    const bool is_to_stay =
+        router.owner == id_ && gate.standing().is_declared && !(is_lending_ && router.standby && gate.standing().heard);
     owes = owes || !gate.estate.unread.empty() || gate.estate.leaving;
     owes = owes || gate.state() == State::kLeaving || (gate.state() == State::kHolder && !is_to_stay);
   });
@@ -276,7 +279,8 @@ bool Ownership::is_to_be_lent(const Router& router, const RouterHolding& holding
   return holding.is_lent && !(router.standby == id_ && is_stopping_);
 }
 
-void Ownership::plan_as_holder(RouterHolding& holding, std::uint16_t wanted, const ExporterGate& gate, std::size_t& room, Time now) const {
+void Ownership::plan_as_holder(RouterHolding& holding, std::uint16_t wanted, const ExporterGate& gate,
+                               std::size_t& room, Time now) const {
   if (holding.cut && now + host_->unix_offset() > holding.cut->made + kLongestLag) {
     holding.cut.reset();
   }
@@ -334,8 +338,7 @@ void Ownership::follow(const Router& router, ExporterGate& gate, std::span<const
   }
 }
 
-void Ownership::hold(const Router& router, const Holdings& own, ExporterGate& gate, bool is_current,
-                     Period step) {
+void Ownership::hold(const Router& router, const Holdings& own, ExporterGate& gate, bool is_current, Period step) {
   const bool is_declared = gate.standing().is_declared;
   std::optional<OwnerCut> cut;
   bool has_heir = false;

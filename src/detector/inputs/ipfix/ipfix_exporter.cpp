@@ -31,7 +31,7 @@ constexpr std::uint64_t kNameFactor = 0x9E37'79B9'7F4A'7C15;
 /// It leaves out the clock, which a router may read anew for each collector.
 std::uint64_t name_of_datagram(Bytes bytes) {
   const DatagramMark mark = read_header(ExportProtocol::kIpfixOrNetflow, bytes).value_or(DatagramHeader{}).mark;
-  return (mark.stream * kNameFactor) + ((std::uint64_t{mark.number} << 32U) | mark.print);
+  return (mark.part * kNameFactor) + ((std::uint64_t{mark.number} << 32U) | mark.print);
 }
 
 Duration rounded_up(Duration age) {

@@ -37,7 +37,8 @@ TEST(KeptDatagrams, PastTheirLimitAPileCountsWholeOrIsLeftOutWhole) {
     KeptDatagrams kept(room);
     std::shared_ptr<KeptDatagram> unread;
     for (std::uint32_t number = 1; number <= 20; ++number) {
-      const auto one = kept.add({{.number = number}, Time(1ms * number)}, 9 * (sizeof(KeptDatagram) + sizeof(KeptCount)), 0);
+      const auto one =
+          kept.add({{.number = number}, Time(1ms * number)}, 9 * (sizeof(KeptDatagram) + sizeof(KeptCount)), 0);
       one->add({.key = Key(number), .counts = {1, 1}});
       unread = number == 3 ? one : unread;
     }
@@ -101,7 +102,8 @@ TEST(KeptDatagrams, AnOutageTakesRoomForTheKeysAndNotForEachRoutersKeysAndLosesN
   gates.each([&](const Router&, ExporterGate& gate) { gate.renew(began + 1h); });
   EXPECT_TRUE(gates.hold_counts());
   std::size_t entries = 0;
-  EXPECT_EQ(settle_all(gates.room(), &entries), (std::map<Fate, std::uint64_t>{{Fate::kCounted, kDatagrams * kRecords}}));
+  EXPECT_EQ(settle_all(gates.room(), &entries),
+            (std::map<Fate, std::uint64_t>{{Fate::kCounted, kDatagrams * kRecords}}));
   EXPECT_LT(entries, 800'000U);
   EXPECT_FALSE(gates.hold_counts());
 }

@@ -99,7 +99,8 @@ TEST(OwnerLimits, ARemovedRouterLeavesTheTableOnceItsHolderHasSaidSoOrIsRetired)
 }
 
 TEST(OwnerLimits, TheTableOfTheLastReleaseOpensWholeAndItsHolderKeepsTheRouter) {
-  Cell cell{.history = ClusterId{5}, .value = R"({"version":1,"history":5,"revision":[1,1],"forcings":[[2,3]],"routers":[
+  Cell cell{.history = ClusterId{5},
+            .value = R"({"version":1,"history":5,"revision":[1,1],"forcings":[[2,3]],"routers":[
     {"from":"198.51.100.0","holder":1},
     {"from":"2001:db8::1","agent":"10.0.0.1","holder":2,"heir":1,"lent":true,"forced":true,"will":[2,4000000,5,[6,6]],
      "cut":{"since_us":1000000,"made_us":2000000,"ends":[[7,8,9,10,3000000]]}}]})"};

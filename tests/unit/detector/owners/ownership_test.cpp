@@ -610,9 +610,15 @@ TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
   const OwnerCut cut{Time(1s), Time(2s), {{{7, 8, 9, 10}, Time(3s), 11}}};
   const OwnerTable table{
       {1, 2},
-      {{.senders = {{Address::ipv4(1)}}, .holder = 3, .heir = 0, .cut = cut, .will = Will{3, {Time(4s), 5, {6, 6, UINT64_MAX}}}},
+      {{.senders = {{Address::ipv4(1)}},
+        .holder = 3,
+        .heir = 0,
+        .cut = cut,
+        .will = Will{3, {Time(4s), 5, {6, 6, UINT64_MAX}}}},
        {.senders = {{Address::ipv6(1, 2), Address::ipv4(0)}, {Address::ipv4(2), Address::ipv4(0)}, {Address::ipv4(3)}},
-        .is_lent = true, .is_forced = true, .is_vacant = true}},
+        .is_lent = true,
+        .is_forced = true,
+        .is_vacant = true}},
       {{3, 4}}};
   Cell cell{.history = ClusterId{5}};
   cell.value = table.encode(cell);

@@ -258,9 +258,10 @@ class Node final : public Ownership::Host {
       return;
     }
     Packet& packet = packets_->at(datagram.packet);
-    packet.story += fmt::format(" At {}, replica {} in state {} heard number {} of part {} from socket {} of router {}.",
-                                arrival.time_since_epoch() / 1ms, id_, raw(state), datagram.mark.number,
-                                datagram.mark.stream, datagram.socket, router->name);
+    packet.story +=
+        fmt::format(" At {}, replica {} in state {} heard number {} of part {} from socket {} of router {}.",
+                    arrival.time_since_epoch() / 1ms, id_, raw(state), datagram.mark.number, datagram.mark.part,
+                    datagram.socket, router->name);
     packet.signalled += ticket.signals && ticket.is_timed && hears_switches ? 1 : 0;
     packet.is_owed = packet.is_owed || state == State::kForcing ||
                      (state == State::kHolder && (ticket.kept || ticket.fate != Fate::kOthers));
@@ -363,15 +364,18 @@ class World {
     card.numbers[0] += router.numbers_apart ? 0 : 1;
     for (const std::uint16_t id : router.sends_to) {
       const auto uptime_ms = static_cast<std::uint32_t>(((now - card.start) / 1ms) + (router.restamps ? id : 0));
-      const std::size_t part = (router.cards_are == Router::Cards::kParts ? nth : 0) + (router.has_parts_for_each_replica ? 10'000U * id : 0);
-      const bool has_own_socket = router.cards_are == Router::Cards::kPorts || router.cards_are == Router::Cards::kAddresses;
+      const std::size_t part = (router.cards_are == Router::Cards::kParts ? nth : 0) +
+                               (router.has_parts_for_each_replica ? 10'000U * id : 0);
+      const bool has_own_socket =
+          router.cards_are == Router::Cards::kPorts || router.cards_are == Router::Cards::kAddresses;
       const std::size_t own_port = has_own_socket ? nth : 0;
       const std::size_t port = router.has_port_for_each_datagram ? 100'000 + packet : own_port;
       const auto socket = static_cast<std::uint32_t>((port * 4) + (router.has_port_for_each_replica ? id : 0));
       const DatagramMark mark{part, router.numbers_apart ? ++card.numbers.at(id) : card.numbers[0],
                               uptime_ms / router.tick_ms * router.tick_ms, static_cast<std::uint32_t>(packet)};
       const std::vector<Sender>& senders = router.declared.senders;
-      const Sender sender = router.cards_are == Router::Cards::kAddresses ? senders[nth % senders.size()] : senders.front();
+      const Sender sender =
+          router.cards_are == Router::Cards::kAddresses ? senders[nth % senders.size()] : senders.front();
       if (const std::optional<Duration> more = roughness(id)) {
         nodes[id].path.emplace(now + nodes[id].delay + *more, Datagram{sender, socket, mark, packet, input});
       }

@@ -12,7 +12,8 @@ namespace {
 
 class SeededWorld : World {
  public:
-  SeededWorld(std::uint64_t seed, bool has_faults, bool has_probes) : World(3), random_(seed), has_faults_(has_faults), has_probes_(has_probes) {
+  SeededWorld(std::uint64_t seed, bool has_faults, bool has_probes)
+      : World(3), random_(seed), has_faults_(has_faults), has_probes_(has_probes) {
     for (Node& node : nodes) {
       node.delay = one_in(2) ? 0ms : kStep * below(24);
       node.skew = one_in(2) ? 0ms : 1ms * below(300);
@@ -97,7 +98,8 @@ class SeededWorld : World {
       card.numbers[0] = below(one_in(2) ? 1000 : UINT32_MAX);
       router.declared.senders.push_back({Address::ipv4(++addresses_)});
     }
-    note(fmt::format("{} probes, with a port for each replica: {}", router.cards.size(), router.has_port_for_each_replica));
+    note(fmt::format("{} probes, with a port for each replica: {}", router.cards.size(),
+                     router.has_port_for_each_replica));
   }
 
   /// Either way of moving that the manual gives, or a change that moves nothing.
