@@ -213,6 +213,27 @@ def test_a_standby_counts_while_the_owner_is_restarted(site: Site) -> None:
     assert flagged(site.replicas[0]) == set()
 
 
+def test_a_standby_that_stands_still_through_the_stop_takes_the_router_when_it_wakes(site: Site) -> None:
+    site.declare(1, standby=2)
+    router = Router(1, site.to(1, 2))
+    with router.playing(HOST, 0.1):
+        site.await_owner(1, at=(1, 2))
+        site.replicas[2].pause()
+        site.replicas[1].stop(signal.SIGTERM)
+        site.replicas[2].send(signal.SIGCONT)
+        eventually(site.replicas[2].metric, "traffic_matched")
+
+
+def test_a_port_that_is_sent_only_to_another_replica_is_named_until_its_owner_gets_it(site: Site) -> None:
+    site.declare(1)
+    first, second = Router(1, site.to(1)), Router(2, site.to(2), port=3)
+    with first.playing(HOST, 0.3), second.playing(LAST, 0.3):
+        eventually(lambda: "exporter_divided" in status(site.cluster, 2)["detection"]["causes"])
+        assert "its port 3 here" in site.problems(2)
+        second.collectors = site.to(1, 2)
+        eventually(lambda: "exporter_divided" not in status(site.cluster, 2)["detection"]["causes"])
+
+
 def test_an_apply_while_the_owner_is_stopping_loses_nothing(site: Site) -> None:
     table = exporter_table(1, sampling=SAMPLING, timeout_ms=0, standby=2)
     site.apply(table)

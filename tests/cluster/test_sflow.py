@@ -17,9 +17,9 @@ LIMIT, SAMPLING, EVERY_MS = 1_000_000, 256, 2
 class Router:
     """Numbers its datagrams and samples, and stamps them with its uptime. With no grain it has no clock."""
 
-    def __init__(self, agent, collectors, grain_ms=1, sender="127.0.0.1", older_ms=86_400_000):
+    def __init__(self, agent, collectors, grain_ms=1, sender="127.0.0.1", older_ms=86_400_000, port=1):
         self.agent, self.collectors, self.grain_ms = agent, collectors, grain_ms
-        self.sender, self.older_ms = sender, older_ms
+        self.sender, self.older_ms, self.port = sender, older_ms, port
         self.datagrams = self.samples = 0
 
     def datagram(self, ms, host, count):
@@ -28,7 +28,7 @@ class Router:
             self.samples += 1
             frame = ethernet(udp(host, 123))
             record = struct.pack("!4I84s", 1, len(frame) + 4, 4, len(frame), frame)
-            head = struct.pack("!10I", self.samples, 1, SAMPLING, self.samples * SAMPLING, 0, 1, 2, 1, 1, len(record))
+            head = struct.pack("!10I", self.samples, self.port, SAMPLING, self.samples * SAMPLING, 0, self.port, 2, 1, 1, len(record))
             body += struct.pack("!2I", 1, len(head) + len(record)) + head + record
         self.datagrams += 1
         stamps = (self.datagrams, self.older_ms + ms - ms % self.grain_ms) if self.grain_ms else (0, 0)

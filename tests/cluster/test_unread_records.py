@@ -74,6 +74,18 @@ def test_a_standby_that_lacks_the_template_too_counts_them_when_it_comes(site: S
     flows.await_total()
 
 
+def test_after_a_move_the_new_owner_counts_those_that_it_has_had_and_reports_the_rest(site: Site) -> None:  # noqa: F811
+    with sender() as out:
+        flows = Flows(site, out)
+        flows.post(template(257), 2)
+        flows.send(7, 1)
+        flows.send(30, 1, 2)
+        site.apply(exporter_table(2, sends="flows", sampling=1, timeout_ms=1000), kind="ipfix")
+        eventually(lambda: flows.send(1, 1, 2) or site.replicas[2].metric("traffic_matched"))
+    flows.await_total(lacking=7)
+    eventually(lambda: site.replicas[2].metric("ipfix_without_template") == 7)
+
+
 def test_with_no_standby_the_next_life_reports_them(site: Site) -> None:  # noqa: F811
     with sender() as out:
         flows = Flows(site, out)

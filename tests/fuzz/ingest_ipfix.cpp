@@ -50,7 +50,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       heir.recall(memos, memos.front().last);
     }
   }
-  tally.recent_datagrams() = {};
+  tally.gates() = {};
   tally.flush();
   tally.sampler().end_tick(now, now);
   adder.collect([](std::span<const tallycast::Entry> entries, std::optional<tallycast::Period>) {

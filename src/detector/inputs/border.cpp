@@ -43,6 +43,11 @@ Border::Verdict Border::judge(const Passage& passage, const Measuring& declared,
   }
   other_ports_.clear();
   const Verdict verdict = judge_at_border(passage, declared.samples, now);
+  // Under sFlow, a trunk that samples both ways may name itself as the input both times.
+  if (declared.samples == Samples::kTwice && declared.sends != Sends::kSflow && !passage.is_discarded) {
+    only_arrivals_.note(passage.way != MeasuredWay::kArrival, now);
+    only_departures_.note(passage.way != MeasuredWay::kDeparture, now);
+  }
   if (declared.samples == Samples::kBoth && port != 0 &&
       (by_port_.size() < kMostPortsFollowed || by_port_.contains(port))) {
     by_port_[port].note(verdict.share != Share::kNone, now);
@@ -89,6 +94,10 @@ std::optional<std::string> Border::contradiction(const Measuring& declared, Time
         R"(measures {0} too, which are left out. What shows no direction bans nobody meanwhile. Write samples = "both" )"
         R"(in its [[exporter]], or "{0}" if it measures nothing else.)",
         declared.samples == Samples::kArrivals ? "departures" : "arrivals");
+  }
+  if (only_arrivals_.is_long() || only_departures_.is_long()) {
+    return fmt::format(R"(measures only {0}, which count half. Write samples = "{0}" in its [[exporter]].)",
+                       only_arrivals_.is_long() ? "arrivals" : "departures");
   }
   if (mixed_.at(now)) {
     return "shows the direction of only some samples, so totals may be off by half, and the others ban nobody. Write "

@@ -57,6 +57,10 @@ class Border {
   Lately mixed_;
   absl::flat_hash_map<std::uint32_t, Drought> by_port_;
 
+  /// Of a router that is said to measure twice: while all are shown to be arrivals, and departures.
+  Drought only_arrivals_;
+  Drought only_departures_;
+
   Drought of_border_;
   /// Some ports that were named during that.
   std::set<std::uint32_t> other_ports_;

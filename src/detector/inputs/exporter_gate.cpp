@@ -1,6 +1,7 @@
 #include "detector/inputs/exporter_gate.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/base/invariant.hpp"
@@ -14,6 +15,8 @@ using State = ExporterGate::State;
 /// Of the datagrams that all gates keep apart. Only a cut divides them, and that seldom comes but to an heir.
 constexpr std::size_t kMostKeptBytes = std::size_t{16} << 20U;
 constexpr std::size_t kMostKeptBytesInMove = std::size_t{192} << 20U;
+/// Where routers send little, a copy is known however late it comes.
+constexpr std::size_t kLeastRemembered = 100'000;
 constexpr std::size_t kMostStrangers = 4096;
 /// Longer than routers leave between two batches.
 constexpr Duration kStrangerShown = 70s;
@@ -180,6 +183,7 @@ void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_
     const Router* const router = routers_->find(stranger.first);
     return router != nullptr && router->protocol() == stranger.second.protocol;
   });
+  std::erase_if(copies_, [this](const auto& copies) { return routers_->named(copies.first) == nullptr; });
   has_question = true;
 }
 
@@ -197,6 +201,8 @@ DatagramTicket ExporterGates::hear(const Sender& sender, const Arrived& datagram
   // Only another listener could still be counting it.
   ticket.proves = ticket.proves || !is_contested_;
   ticket.may_inherit = gate.state() != State::kHolder && (gate.standing().is_declared || router->standby == self_);
+  ticket.ports = is_contested_ ? gate.ports : nullptr;
+  ticket.part = datagram.mark.part;
   return ticket;
 }
 
@@ -229,6 +235,10 @@ void ExporterGates::note_running(Time now) {
     for (ExporterGate& gate : gates_) {
       lost_sets += gate.end_search(now);
     }
+    for (RouterCopies& copies : std::views::values(copies_)) {
+      copies.samples.sweep(now);
+      copies.datagrams.sweep(now);
+    }
   }
 }
 
@@ -244,9 +254,19 @@ bool ExporterGates::is_counted_here(std::string_view router) const {
   return !routers_ || (found != nullptr && gates_[place_of(*found)].is_counted_here());
 }
 
-Estate* ExporterGates::estate_of(std::string_view router) {
+ExporterGate* ExporterGates::gate_of(std::string_view router) {
   const Router* const found = routers_ ? routers_->named(router) : nullptr;
-  return found == nullptr ? nullptr : &gates_[place_of(*found)].estate;
+  return found == nullptr ? nullptr : &gates_[place_of(*found)];
+}
+
+RouterCopies& ExporterGates::copies_of(const Router& router) {
+  RouterCopies& copies = copies_[router.name];
+  copies.samples.keep_at_least(kLeastRemembered / room_->routers);
+  copies.datagrams.keep_at_least(kLeastRemembered / room_->routers);
+  if (router.senders.size() > 1) {
+    copies.expect();
+  }
+  return copies;
 }
 
 bool ExporterGates::hold_counts() const {

@@ -7,11 +7,13 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "detector/inputs/bequest.hpp"
+#include "detector/inputs/copies.hpp"
 #include "detector/inputs/handover.hpp"
 #include "detector/inputs/kept_datagrams.hpp"
 #include "detector/inputs/router.hpp"
@@ -105,6 +107,7 @@ class ExporterGate {
   /// For the caller of hold(): the Unix times at which the cuts that it has given were made.
   std::set<Time> cuts_had;
   Estate estate;
+  std::shared_ptr<HeardPorts> ports = std::make_shared<HeardPorts>();
 
  private:
   Fate judge(const Arrived& datagram);
@@ -160,9 +163,11 @@ class ExporterGates {
     return static_cast<std::size_t>(&router - routers_->all().data());
   }
   [[nodiscard]] const std::map<Sender, Stranger>& strangers() const { return strangers_; }
+  [[nodiscard]] bool is_contested() const { return is_contested_; }
   [[nodiscard]] bool is_counted_here(std::string_view router) const;
   /// Null for one that is not declared.
-  [[nodiscard]] Estate* estate_of(std::string_view router);
+  [[nodiscard]] ExporterGate* gate_of(std::string_view router);
+  [[nodiscard]] RouterCopies& copies_of(const Router& router);
   [[nodiscard]] bool hold_counts() const;
   /// Some of those may be in no replica's rates.
   [[nodiscard]] bool hold_signals(Time now) const;
@@ -186,6 +191,7 @@ class ExporterGates {
   /// In the order of the routers.
   std::vector<ExporterGate> gates_;
   std::shared_ptr<KeptRoom> room_ = std::make_shared<KeptRoom>();
+  std::map<std::string, RouterCopies, std::less<>> copies_;
   std::map<Sender, Stranger> strangers_;
   std::uint16_t self_ = 0;
   bool is_contested_ = false;

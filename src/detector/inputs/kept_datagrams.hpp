@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "detector/inputs/handover.hpp"
+#include "detector/inputs/heard_ports.hpp"
 #include "detector/prefixes/matcher.hpp"
 
 namespace tallycast::detector {
@@ -83,6 +84,9 @@ struct DatagramTicket {
   bool proves = true;
   /// This replica may be the next to hold the router.
   bool may_inherit = false;
+  /// Where to note their ports, and under which part. Null unless another replica may hear the router too.
+  std::shared_ptr<HeardPorts> ports;
+  std::uint64_t part = 0;
 };
 
 /// What all routers of a replica share. However long they wait, they take a bounded room, and one sum for each key

@@ -37,6 +37,14 @@ void RouterCounter::follow_rate(std::uint32_t rate, Time now) {
   }
 }
 
+DatagramTicket RouterCounter::checked(DatagramTicket ticket, const RouterCopies& copies, Time now) {
+  if (copies.is_crowded(now)) {
+    forgot_.note(now);
+    ticket.proves = false;
+  }
+  return ticket;
+}
+
 bool RouterCounter::count(const Measurement& measured, const Dating& dating, const DatagramTicket& ticket, Time now,
                           TrafficTally& tally) {
   if (measured.packet.kind != Packet::Kind::kIp) {
@@ -47,6 +55,10 @@ bool RouterCounter::count(const Measurement& measured, const Dating& dating, con
   if (verdict.share == Border::Share::kNone) {
     tally.counters().not_entering += is_own_ ? 1 : 0;
     return false;
+  }
+  if (ticket.ports) {
+    const Passage& passage = measured.passage;
+    ticket.ports->note(ticket.part, passage.input != 0 ? passage.input : passage.sampled_at, now);
   }
   const bool is_halved = verdict.share == Border::Share::kHalf;
   const auto count_piece = [&](const Packet& piece, std::uint32_t rate, bool is_sure) {
@@ -78,6 +90,11 @@ void RouterCounter::add_troubles(const std::string& name, Time now, std::vector<
     add("", fmt::format("reports only multiples of {0} packets. If it samples and multiplies, harmless hosts can be "
                         "banned: write sampling = {0} and multiplied = true in its [[exporter]].",
                         factor));
+  }
+  if (forgot_.at(now)) {
+    add("",
+        "sends too much to tell whether its addresses bring the same samples, so those may count twice, and ban "
+        "nobody. Have it sample less often, or give each address that brings its own an [[exporter]].");
   }
   if (scale_.is_unsure(now)) {
     add("ipfix_unsure_rate",

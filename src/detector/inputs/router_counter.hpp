@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "detector/inputs/border.hpp"
+#include "detector/inputs/ipfix/ipfix_senders.hpp"
 #include "detector/inputs/scale.hpp"
 #include "detector/inputs/source.hpp"
 
@@ -27,6 +28,11 @@ class RouterCounter {
   /// The ticket is that of its datagram. False if it is no traffic that enters the network.
   bool count(const Measurement& measured, const Dating& dating, const DatagramTicket& ticket, Time now,
              TrafficTally& tally);
+
+  /// The same, but with no evidence if the samples may be copies of some that the router's memory has lost.
+  DatagramTicket checked(DatagramTicket ticket, const RouterCopies& copies, Time now);
+  /// Of a router that sends flows, at all its addresses.
+  [[nodiscard]] FlowSenders& senders() { return senders_; }
 
   /// `name` begins each sentence.
   void add_troubles(const std::string& name, Time now, std::vector<InputTrouble>& troubles) const;
@@ -48,6 +54,8 @@ class RouterCounter {
   /// The largest rate in use, and the samples that have it.
   std::uint32_t sampling_ = 1;
   Pulse sparsest_;
+  FlowSenders senders_;
+  Lately forgot_;
 };
 
 }  // namespace tallycast::detector

@@ -1,5 +1,6 @@
 #include "detector/inputs/scale.hpp"
 
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -84,8 +85,8 @@ double SamplingScale::flows_like(const Packet& flow, double one_in, Time now) {
   }
   of_flows_.note(now);
   const auto packets = static_cast<double>(flow.counts(1).packets);
-  const double own = sums_[flow_hash(flow)] += packets;
-  const double all = sums_[flow.destination.hash()] += packets;
+  const double own = sums_[absl::HashOf(flow.destination.high, flow.destination.low, flow_hash(flow))] += packets;
+  const double all = sums_[absl::HashOf(flow.destination.high, flow.destination.low)] += packets;
   // A single packet is a sample like any other, for whose chances every proof allows.
   const double root = own == 1 ? 1 : std::max(1 - (kRootMargin * std::sqrt(own / all)), 0.0);
   return std::max(one_in * root * root, 1.0);

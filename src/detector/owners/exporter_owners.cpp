@@ -10,6 +10,7 @@
 
 #include "detector/config/log.hpp"
 #include "detector/owners/old_owners.hpp"
+#include "detector/owners/port_watch.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/rumour.hpp"
 #include "runtime/os/thread.hpp"
@@ -21,6 +22,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStopPoll = 10ms;
 constexpr Duration kFencePoll = 500ms;
+constexpr Duration kPortPoll = 1s;
 constexpr Duration kRumourPoll = 100ms;
 /// A stop waits no longer for what it can do without. An heir that hears the router asks sooner.
 constexpr Duration kCourtesy = 5s;
@@ -40,7 +42,7 @@ ExporterOwners::ExporterOwners(const Settings& settings, std::uint16_t id, Repli
     : id_(id), shards_(settings.cluster.shards), replica_(&replica), inputs_(&inputs) {}
 
 void ExporterOwners::poll() try {
-  if (threads_.size() > shards_ || !inputs_->has_routers()) {
+  if (threads_.size() > shards_ + 1U || !inputs_->has_routers()) {
     return;
   }
   if (threads_.empty()) {
@@ -56,7 +58,10 @@ void ExporterOwners::poll() try {
     const auto shard = static_cast<std::uint8_t>(threads_.size());
     threads_.push_back(start_thread([this, shard](const std::stop_token& stop) { watch_fence(shard, stop); }));
   }
-  threads_.push_back(start_thread([this](const std::stop_token& stop) { watch_rivals(stop); }));
+  if (threads_.size() == shards_) {
+    threads_.push_back(start_thread([this](const std::stop_token& stop) { watch_rivals(stop); }));
+  }
+  threads_.push_back(start_thread([this](const std::stop_token& stop) { watch_ports(stop); }));
 } catch (const std::system_error& error) {
   const std::scoped_lock lock(mutex_);
   known_.error = fmt::format("this replica cannot start a thread ({})", error.what());
@@ -127,6 +132,23 @@ void ExporterOwners::watch_rivals(const std::stop_token& stop) {
     });
     // Its signals count from a switch's first answer on.
     sleep_unless_stopped(stop, heard ? kRumourPoll : kRumourPoll / 10);
+  }
+}
+
+void ExporterOwners::watch_ports(const std::stop_token& stop) {
+  PortWatch ports(id_, register_of(*replica_, 0), *this);
+  for (; !stop.stop_requested(); sleep_unless_stopped(stop, kPortPoll)) {
+    std::unique_lock lock(mutex_);
+    const std::map<Sender, std::uint16_t> holders = known_.holders;
+    lock.unlock();
+    try {
+      auto uncounted = ports.step(holders);
+      lock.lock();
+      known_.uncounted.swap(uncounted);
+    } catch (const Error& refusal) {
+      log({Role::kReplica, id_}, fmt::format("cannot compare routers' ports with other replicas: {}", refusal.what()));
+      sleep_unless_stopped(stop, 1min);
+    }
   }
 }
 

@@ -43,6 +43,7 @@ class ExporterOwners final : private Ownership::Host {
   [[nodiscard]] Duration courtesy() const;
   void run(const std::stop_token& stop);
   void watch_rivals(const std::stop_token& stop);
+  void watch_ports(const std::stop_token& stop);
   void watch_fence(std::uint8_t shard, const std::stop_token& stop);
   /// Looks up who counted the undeclared routers under an earlier release.
   void find_old_owners();

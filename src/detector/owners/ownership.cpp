@@ -252,21 +252,26 @@ void Ownership::plan(OwnerTable& table, const Places& places, ExporterGates& gat
         if (!holding.cut || gate.cuts_had.contains(holding.cut->made)) {
           plan_as_holder(holding, wanted, gate, room, now);
         }
-      } else if (wanted != id_) {
-        continue;
-      } else if (holding.is_vacant) {
-        holding.is_vacant = is_stopping_ || (router.owner != id_ && !gate.standing().heard);
-        holding.holder = holding.is_vacant ? holding.holder : id_;
-      } else if (const auto since = heir_since_.find(holding.senders.front());
-                 !holding.heir || since == heir_since_.end()) {
-        const bool is_ready = gate.state() == State::kHolder || gate.state() == State::kForcing ||
-                              listening_since(router, gate, id_) <= now - (is_stopping_ ? 0s : kHeirListens);
-        holding.heir = is_ready ? std::optional(id_) : std::nullopt;
-      } else if (now - since->second > holder_answers()) {
-        table.force(holding, id_);
+      } else if (wanted == id_) {
+        plan_as_heir(table, holding, router, gate, now);
       }
     }
   });
+}
+
+void Ownership::plan_as_heir(OwnerTable& table, RouterHolding& holding, const Router& router, const ExporterGate& gate,
+                             Time now) const {
+  const auto since = heir_since_.find(holding.senders.front());
+  if (holding.is_vacant) {
+    holding.is_vacant = is_stopping_ || (router.owner != id_ && !gate.standing().heard);
+    holding.holder = holding.is_vacant ? holding.holder : id_;
+  } else if (!holding.heir || since == heir_since_.end()) {
+    const bool is_ready = gate.state() == State::kHolder || gate.state() == State::kForcing ||
+                          listening_since(router, gate, id_) <= now - (is_stopping_ ? 0s : kHeirListens);
+    holding.heir = is_ready ? std::optional(id_) : std::nullopt;
+  } else if (now - since->second > holder_answers()) {
+    table.force(holding, id_);
+  }
 }
 
 bool Ownership::is_to_be_lent(const Router& router, const RouterHolding& holding) const {

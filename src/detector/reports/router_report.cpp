@@ -39,7 +39,7 @@ class RouterReport {
     if (gate.lost_sets != 0 && now_ - gate.lost < kLossShown) {
       note(
           fmt::format("Up to {} sets of flow records of the exporter {} are in no total, since they still lacked their "
-                      "template or rate when its owner stopped. Have it repeat those more often.",
+                      "template or rate when it left its owner. Have it repeat those more often.",
                       gate.lost_sets, router.name));
     }
     const bool is_silent = now_ - gate.heard.value_or(gate.expected) > router.silent_after;
@@ -62,6 +62,12 @@ class RouterReport {
           "exporter_moving",
           fmt::format("The exporter {} raises no alert here until replica {} can have heard that this one counts it.",
                       router.name, router.owner));
+    } else if (const auto port = known_->uncounted.find(router.name); port != known_->uncounted.end()) {
+      weaken("exporter_divided",
+             fmt::format("The exporter {} sends samples of its port {} here, as {} {}, which its owner, replica {}, does "
+                         "not get. They are not counted. Have it send all that it measures to its owner.",
+                         router.name, port->second.port, router.protocol() == ExportProtocol::kSflow ? "sub-agent" : "domain",
+                         port->second.part, port->second.holder));
     } else if (gate.state == State::kForcing) {
       note(
           fmt::format("The exporter {} is being taken from a replica that does not answer. It raises alerts, but "
@@ -146,8 +152,8 @@ void report_routers(std::uint16_t id, const InputSnapshot& inputs, const KnownOw
   }
   if (inputs.left_out_lately > 0) {
     report.status.problems.push_back(
-        fmt::format("It has left out {} packets that another replica may or may not have counted, as a router changed "
-                    "its owner.",
+        fmt::format("It has left out {} packets that no replica is known to have counted, as a router changed its "
+                    "owner, its datagrams were lost, or its rate was in doubt.",
                     inputs.left_out_lately));
   }
   if (!known.error.empty()) {

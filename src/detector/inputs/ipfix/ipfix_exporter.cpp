@@ -20,8 +20,8 @@ constexpr std::size_t kMostWaitingBytes = std::size_t{8} << 20U;
 constexpr Duration kLongestWait = std::chrono::hours(1);
 constexpr Duration kLongestWaitIfReplaced = std::chrono::minutes(5);
 constexpr Duration kMemoEvery = std::chrono::seconds(1);
-/// A router's addresses bring one record within this time of each other.
-constexpr Duration kCopiesApart = std::chrono::seconds(10);
+/// With less room left to all, only the routers that this replica is likely to hold next keep more datagrams.
+constexpr std::size_t kSparesOfHeirs = std::size_t{32} << 20U;
 /// An age is rounded up by up to this part of it, so that records share their intervals.
 constexpr std::uint64_t kAgeRounding = 32;
 
@@ -54,7 +54,6 @@ FlowExporter::FlowExporter(const Router& router, RouterCounter& counter, FlowMem
 FlowExporter::Domain& FlowExporter::domain_of(const FlowHeader& header, Time now) {
   const std::pair name(header.version, header.domain);
   if (!domains_.empty() && !domains_.contains(name)) {
-    newest_domain_ = now;
     if (!domain_quota_.take(1)) {
       const auto oldest = std::ranges::min_element(domains_, {}, [](const auto& one) { return one.second.heard; });
       if (now - oldest->second.heard < kLongestWait) {
@@ -70,21 +69,21 @@ FlowExporter::Domain& FlowExporter::domain_of(const FlowHeader& header, Time now
   Domain& domain = domains_.try_emplace(name, Domain{ExporterClock(hold)}).first->second;
   domain.clock.declare_hold(hold);
   domain.heard = now;
-  domain.steady = is_silent(domain.traffic, now) ? 0 : domain.steady;
   return domain;
 }
 
 void FlowExporter::count(const FlowMessage& message, const RouterDatagram& delivery, Time now, TrafficTally& tally) {
   const FlowHeader& header = message.header;
   const auto& [address, port] = delivery.sender;
-  const std::uint64_t hash = absl::HashOf(router_->name, hash_of(delivery.bytes));
+  const std::uint64_t hash = hash_of(delivery.bytes);
+  RouterCopies& copies = tally.gates().copies_of(*router_);
   if (!std::exchange(address_, address) && declared().fixed_templates) {
     decoder_.recall(tally.memos()[address], header);
   }
   datagrams_.beat(now);
   traffic_.begin(now);
   // A copy must change nothing, or it could bring an old template back.
-  if (memory_->read.exchange(absl::HashOf(hash, address.hash(), port), true)) {
+  if (copies.datagrams.exchange(absl::HashOf(hash, memory_, address.high, address.low, port), 0, now)) {
     tally.counters().flow_duplicates += message.has_records() ? 1 : 0;
     return;
   }
@@ -107,24 +106,26 @@ void FlowExporter::count(const FlowMessage& message, const RouterDatagram& deliv
     return;
   }
   traffic_.beat(now);
-  domain.traffic.beat(now);
-  ++domain.steady;
-  if (tally.recent_datagrams().exchange(hash, 0)) {
+  bool is_copy = copies.datagrams.exchange(hash, 0, now).has_value();
+  if (is_copy) {
+    copies.has_shown = true;
     ++tally.counters().flow_duplicates;
   } else {
     if (sent.is_late) {
       late_.note(now);
     }
     sift(flows.records, now, tally);
-    const bool needs_name = delivery.ticket.may_inherit || !flows.unread.empty();
+    const bool is_spare = delivery.ticket.may_inherit || delivery.ticket.fate == Fate::kOthers;
+    const bool needs_name = is_spare || !flows.unread.empty();
     const std::uint64_t name = needs_name ? name_of_datagram(delivery.bytes) : 0;
-    if (delivery.ticket.may_inherit && header.version != kNetflow5) {
-      keep_spare(message, {.origin = flows.origin, .came = delivery.arrival, .name = name});
+    if (is_spare && header.version != kNetflow5) {
+      keep_spare(message, {.origin = flows.origin, .came = delivery.arrival, .name = name}, delivery.ticket.may_inherit);
     }
-    count_or_keep(
-        flows, {.origin = flows.origin, .came = delivery.arrival, .ticket = delivery.ticket, .name = name},
+    is_copy = count_or_keep(
+        flows, {.origin = flows.origin, .came = delivery.arrival, .ticket = counter_->checked(delivery.ticket, copies, now), .name = name},
         [&](const FlowRecord& record) { return date(record, sent, domain, now); }, now, tally);
   }
+  counter_->senders().note({address, flows.origin.session->id, header.domain, port}, is_copy, patience(), now);
   domain.previous_ms = clock_ms;
 }
 
@@ -148,23 +149,26 @@ bool FlowExporter::lacks_rate(const FlowRecord& record) const {
          !declared().multiplied && (least > 1 || record.sampler.value_or(0) != 0);
 }
 
-bool FlowExporter::has_come(const FlowRecord& record, Time came, TrafficTally& tally) const {
-  const std::uint64_t hash = absl::HashOf(router_->name, record.hash, record.is_reverse);
-  const SampleStamp first = tally.recent_samples().exchange(hash, {this, came}).value_or(SampleStamp{this});
-  const bool is_copy = first.run != this && std::chrono::abs(came - first.arrived) < kCopiesApart;
+bool FlowExporter::has_come(const FlowRecord& record, Time came, RouterCopies& copies, Time now) const {
+  const std::uint64_t hash = absl::HashOf(record.hash, record.is_reverse);
+  const CopyStamp own{.way = static_cast<std::uint32_t>(absl::HashOf(this)), .arrived = came};
+  const CopyStamp first = copies.samples.exchange(hash, own, now).value_or(own);
+  const bool is_copy = first.way != own.way && std::chrono::abs(came - first.arrived) < kCopiesApart;
   if (is_copy) {
-    tally.recent_samples().exchange(hash, first);
+    copies.samples.exchange(hash, first, now);
+    copies.has_shown = true;
   }
   return is_copy;
 }
 
-void FlowExporter::count_or_keep(const DecodedFlows& flows, Waiting waiting,
+bool FlowExporter::count_or_keep(const DecodedFlows& flows, Waiting waiting,
                                  const std::function<Dating(const FlowRecord&)>& date_of, Time now,
                                  TrafficTally& tally) {
+  RouterCopies* const copies = router_->senders.size() > 1 ? &tally.gates().copies_of(*router_) : nullptr;
   bool has_copies = false;
   for (const FlowRecord& record : flows.records) {
     const bool is_first = record.counted_at == 0;
-    if (is_first && router_->senders.size() > 1 && has_come(record, waiting.came, tally)) {
+    if (is_first && copies != nullptr && has_come(record, waiting.came, *copies, now)) {
       has_copies = true;
       continue;
     }
@@ -183,13 +187,14 @@ void FlowExporter::count_or_keep(const DecodedFlows& flows, Waiting waiting,
     lacks_template_.note(waiting.came);
   }
   if (waiting.sets.empty() && waiting.records.empty()) {
-    return;
+    return has_copies;
   }
   if (waiting_quota_.take(waiting.bytes())) {
     waiting_.push_back(std::move(waiting));
   } else {
     give_up(waiting, tally);
   }
+  return has_copies;
 }
 
 Dating FlowExporter::date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now) {
@@ -243,11 +248,15 @@ std::uint64_t FlowExporter::Waiting::name_of(std::uint16_t template_id) const {
   return (name * kNameFactor) + template_id;
 }
 
-void FlowExporter::keep_spare(const FlowMessage& message, Waiting spare) {
+void FlowExporter::keep_spare(const FlowMessage& message, Waiting spare, bool is_likely_heir) {
   for (const FlowSet& set : message.sets) {
     if (!set.definition) {
       spare.sets.emplace_back(set.template_id, std::vector(set.records.begin(), set.records.end()));
     }
+  }
+  const bool may_grow = is_likely_heir || memory_->for_spares.left > kSparesOfHeirs;
+  for (std::size_t freed = 0; !may_grow && freed < spare.bytes() && !spares_.empty();) {
+    freed += drop_spare();
   }
   while (!spare_quota_.take(spare.bytes())) {
     if (spares_.empty()) {
@@ -258,9 +267,11 @@ void FlowExporter::keep_spare(const FlowMessage& message, Waiting spare) {
   spares_.push_back(std::move(spare));
 }
 
-void FlowExporter::drop_spare() {
-  spare_quota_.give(spares_.front().bytes());
+std::size_t FlowExporter::drop_spare() {
+  const std::size_t bytes = spares_.front().bytes();
+  spare_quota_.give(bytes);
   spares_.pop_front();
+  return bytes;
 }
 
 // The holder's grant covered these, so their own tickets here, which left them to it, do not matter.
@@ -275,7 +286,8 @@ void FlowExporter::inherit(Bequest& bequest, Time now, TrafficTally& tally) {
 }
 
 void FlowExporter::close(TrafficTally& tally) {
-  Estate* const estate = tally.gates().estate_of(router_->name);
+  ExporterGate* const gate = tally.gates().gate_of(router_->name);
+  Estate* const estate = gate != nullptr ? &gate->estate : nullptr;
   for (; estate != nullptr && !waiting_.empty(); waiting_.pop_front()) {
     const Waiting& waiting = waiting_.front();
     waiting_quota_.give(waiting.bytes());
@@ -291,7 +303,8 @@ void FlowExporter::close(TrafficTally& tally) {
 }
 
 void FlowExporter::give_up(const Waiting& waiting, TrafficTally& tally) const {
-  if (counter_->is_own()) {
+  // Its router may have moved since this replica undertook to count it.
+  if (const std::optional<Fate> fate = waiting.ticket.present_fate(); fate ? fate != Fate::kOthers : counter_->is_own()) {
     tally.counters().without_template += waiting.sets.size();
     tally.counters().without_rate += waiting.records.size();
   }
@@ -307,10 +320,28 @@ void FlowExporter::retry(Waiting waiting, Time now, TrafficTally& tally) {
   DecodedFlows flows = decoder_.decode(unread, waiting.origin);
   tally.counters().malformed += flows.misfits;
   sift(flows.records, now, tally);
+  // Another address may have brought these records so long ago that they are forgotten.
+  if (router_->senders.size() > 1 && tally.gates().copies_of(*router_).has_forgotten(waiting.came) &&
+      waiting.ticket.present_fate() != Fate::kOthers) {
+    for (const FlowRecord& record : std::exchange(flows.records, {})) {
+      counter_->count(record, {}, {.fate = Fate::kLeftOut, .signals = false}, now, tally);
+    }
+  }
   for (const FlowRecord& record : std::exchange(waiting.records, {})) {
     flows.records.emplace_back(record).rate = decoder_.rate_of(record, waiting.origin);
   }
   count_or_keep(flows, std::move(waiting), [](const FlowRecord&) { return Dating{}; }, now, tally);
+}
+
+void FlowExporter::follow_estate(Time now, TrafficTally& tally) {
+  ExporterGate* const gate = tally.gates().gate_of(router_->name);
+  if (gate != nullptr && !gate->estate.inherited.names.empty()) {
+    inherit(gate->estate.inherited, now, tally);
+  }
+  // The router has gone to another replica, and no template will come here.
+  if (gate != nullptr && gate->state() == ExporterGate::State::kOthers && datagrams_.quiet_for(now) > router_->silent_after) {
+    close(tally);
+  }
 }
 
 void FlowExporter::sweep(Time now, TrafficTally& tally) {
@@ -324,10 +355,10 @@ void FlowExporter::sweep(Time now, TrafficTally& tally) {
     next_memo_ = now + kMemoEvery;
     tally.memos()[*address_] = declared().fixed_templates ? decoder_.memos() : std::vector<FlowMemo>();
   }
-  if (Estate* const estate = tally.gates().estate_of(router_->name);
-      estate != nullptr && !estate->inherited.names.empty()) {
-    inherit(estate->inherited, now, tally);
+  if (address_) {
+    counter_->senders().sweep(*address_, patience(), now);
   }
+  follow_estate(now, tally);
   while (!spares_.empty() && now - spares_.front().came > kLongestWait) {
     drop_spare();
   }
@@ -341,7 +372,7 @@ void FlowExporter::sweep(Time now, TrafficTally& tally) {
     waiting_quota_.give(waiting_.front().bytes());
     give_up(waiting_.front(), tally);
   }
-  if (counter_->is_own() && !waiting_.empty()) {
+  if (!waiting_.empty() && (counter_->is_own() || waiting_.front().ticket.present_fate() == Fate::kCounted)) {
     tally.gates().note_waiting(now);
   }
   if (const std::pair state(decoder_.revision(), declared().sampling); std::exchange(tried_, state) == state) {

@@ -30,8 +30,6 @@ struct FlowMemory {
   /// How many more of these they may have, beyond one each.
   QuotaPool domains{.left = std::size_t{1} << 17U, .own = 63};
   QuotaPool sessions{.left = std::size_t{1} << 17U, .own = 127};
-  /// The datagrams that have been read, each with its sender.
-  RecentHashes<bool> read;
 };
 
 /// In all its calls, `now` is the time of the pull.
@@ -59,9 +57,6 @@ class FlowExporter {
     /// The time in the header of its latest datagram with traffic.
     std::optional<std::uint32_t> previous_ms;
     Time heard;
-    Pulse traffic;
-    /// So many of its datagrams with traffic have come with no long pause.
-    std::uint64_t steady = 0;
   };
 
   /// The part of a datagram that lacks a template or a rate.
@@ -86,25 +81,26 @@ class FlowExporter {
   /// Whether only the router's options can say which of the declared rates the record has.
   [[nodiscard]] bool lacks_rate(const FlowRecord& record) const;
   /// Counts the records. Those that lack a rate count at the least for now, and are kept with the unread sets if there
-  /// is room.
-  void count_or_keep(const DecodedFlows& flows, Waiting waiting,
+  /// is room. True if another address had brought some.
+  bool count_or_keep(const DecodedFlows& flows, Waiting waiting,
                      const std::function<Dating(const FlowRecord&)>& date_of, Time now, TrafficTally& tally);
   /// True if another address of the router has brought the very same record.
-  bool has_come(const FlowRecord& record, Time came, TrafficTally& tally) const;
+  bool has_come(const FlowRecord& record, Time came, RouterCopies& copies, Time now) const;
   Dating date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now);
-  void keep_spare(const FlowMessage& message, Waiting spare);
-  void drop_spare();
+  /// `is_likely_heir` says that it may take the last of the room.
+  void keep_spare(const FlowMessage& message, Waiting spare, bool is_likely_heir);
+  /// Gives its bytes.
+  std::size_t drop_spare();
   /// Counts the spare sets that the bequest names, and takes them out of it.
   void inherit(Bequest& bequest, Time now, TrafficTally& tally);
+  void follow_estate(Time now, TrafficTally& tally);
   void retry(Waiting waiting, Time now, TrafficTally& tally);
   void give_up(const Waiting& waiting, TrafficTally& tally) const;
 
   /// Takes a cause, and the rest of a sentence.
   using AddTrouble = std::function<void(std::string_view cause, std::string_view what, bool blinds)>;
   /// A router may send all its records in one batch for each timeout.
-  [[nodiscard]] bool is_silent(const Pulse& traffic, Time now) const {
-    return traffic.overdue(now) && traffic.quiet_for(now) > std::max(2 * interval(), router_->silent_after);
-  }
+  [[nodiscard]] Duration patience() const { return std::max(2 * interval(), router_->silent_after); }
   void add_losses(Time now, const AddTrouble& add) const;
   void add_untimed(Time now, const AddTrouble& add) const;
   void add_contradictions(Time now, const AddTrouble& add) const;
@@ -120,7 +116,6 @@ class FlowExporter {
   /// By version and id.
   std::map<std::pair<std::uint16_t, std::uint32_t>, Domain> domains_;
   Quota domain_quota_;
-  Time newest_domain_;
   /// Oldest first.
   std::deque<Waiting> waiting_;
   Quota waiting_quota_;

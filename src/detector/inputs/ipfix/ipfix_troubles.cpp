@@ -5,26 +5,18 @@
 #include <chrono>
 
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
-#include "detector/inputs/sequence_numbers.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast::detector {
 
 void FlowExporter::add_losses(Time now, const AddTrouble& add) const {
-  // A domain that began since may have taken its place.
-  const auto stopped = std::ranges::find_if(domains_, [&](const auto& one) {
-    const Domain& domain = one.second;
-    const Time last = now - domain.traffic.quiet_for(now);
-    const bool was_busy = domain.steady >= kEnoughToJudge && domain.traffic.overdue(last + std::chrono::minutes(1));
-    return was_busy && is_silent(domain.traffic, now) && domain.heard >= newest_domain_ &&
-           now - domain.heard < kPartRemembered;
-  });
   // A router that sends nothing at all is reported by its listener.
-  if (is_silent(traffic_, now) && datagrams_.quiet_for(now) <= router_->silent_after) {
+  if (traffic_.overdue(now) && traffic_.quiet_for(now) > patience() && datagrams_.quiet_for(now) <= router_->silent_after) {
     add("ipfix_silent", "sends only templates and options. Turn its export on for its ports.", true);
-  } else if (stopped != domains_.end() && !is_silent(traffic_, now)) {
+  } else if (const auto stopped = counter_->senders().stopped(address_.value_or(Address{}), patience(), now)) {
     add("ipfix_silent",
-        fmt::format("has stopped sending for its domain {}. Check that line card or probe.", stopped->first.second),
+        fmt::format("has stopped sending for its domain {} from UDP port {}. Check that line card or probe.",
+                    stopped->domain, stopped->port),
         true);
   }
   if (legibility_.poor(now, !traffic_.overdue(now))) {

@@ -1,5 +1,6 @@
 #include "detector/inputs/sflow/sflow_exporter.hpp"
 
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -31,15 +32,17 @@ constexpr std::uint32_t kUsualHeaderBytes = 128;
 constexpr std::uint32_t kWrappingBytes = 128;
 
 /// True if the same sample has come by another way, and not again because its agent or port has restarted its numbers.
-bool is_copy(std::uint64_t hash, const SampleStamp& stamp, std::optional<Time> restarted, TrafficTally& tally) {
-  const std::optional<SampleStamp> first = tally.recent_samples().exchange(hash, stamp);
+bool is_copy(std::uint64_t hash, const CopyStamp& stamp, std::optional<Time> restarted, RouterCopies& copies, Time now) {
+  const std::optional<CopyStamp> first = copies.samples.exchange(hash, stamp, now);
   if (!first || first->arrived < restarted) {
     return false;
   }
-  // Each way fills its own datagrams, for up to a second. Copies within one sequence leave together.
+  // Copies within one sequence leave together.
+  constexpr Duration kTogether = milliseconds(100);
+  const bool is_same_way = first->way == stamp.way;
   return std::chrono::abs(uptime_between(first->uptime_ms, stamp.uptime_ms)) <
-             milliseconds(first->run == stamp.run ? 100 : 2000) &&
-         stamp.arrived - first->arrived < milliseconds(first->run == stamp.run ? 100 : 10'000);
+             (is_same_way ? kTogether : RouterCopies::kWaysDiffer) &&
+         stamp.arrived - first->arrived < (is_same_way ? kTogether : kCopiesApart);
 }
 
 }  // namespace
@@ -85,13 +88,19 @@ void SflowExporter::doubt_moves(Time now) {
   }
 }
 
-void SflowExporter::count(SflowArrival arrival, const DatagramTicket& ticket, Time now, Unwrapper& unwrapper,
+void SflowExporter::count(SflowArrival arrival, const DatagramTicket& given, RouterCopies& copies, Time now, Unwrapper& unwrapper,
                           TrafficTally& tally) {
   SflowDatagram& datagram = arrival.datagram;
   find_run(arrival, now);
   Run& run = runs_.front();
   const SflowSequence::Place place =
       run.sequence.add(datagram, arrival.time, now + (run.moved == now ? kMoveInDoubt : kReorderingLasts));
+  if (const bool was_own = std::exchange(run.was_own, counter_->is_own()); !was_own || !run.was_own) {
+    run.others_gaps = run.sequence.skips();
+  }
+  if (runs_.size() > 1) {
+    copies.expect();
+  }
   run.clock.declare_hold(hold());
   datagrams_.beat(now);
   skipped_.note_arrived(1, now);
@@ -103,7 +112,8 @@ void SflowExporter::count(SflowArrival arrival, const DatagramTicket& ticket, Ti
   }
   const ExporterClock::Timing timing = date(run, arrival, place.previous_ms, now);
   Legibility::Frames kinds{.malformed = datagram.lacking};
-  const SampleStamp stamp{&run, arrival.time, datagram.uptime_ms};
+  const CopyStamp stamp{static_cast<std::uint32_t>(absl::HashOf(&run)), datagram.uptime_ms, arrival.time};
+  const DatagramTicket ticket = counter_->checked(given, copies, now);
   std::uint64_t place_hash = arrival.hash;
   bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
@@ -113,7 +123,7 @@ void SflowExporter::count(SflowArrival arrival, const DatagramTicket& ticket, Ti
     // An exporter may pack its samples in another way for each collector, so their own bytes go before the datagram's.
     if (arrival.is_counted ||
         ((arrival.hash != 0 || (is_unique && datagram.uptime_ms != 0)) &&
-         is_copy(is_unique ? hash_of(sample.bytes) ^ identity_ : ++place_hash, stamp, run.restarted, tally))) {
+         is_copy(is_unique ? hash_of(sample.bytes) ^ identity_ : ++place_hash, stamp, run.restarted, copies, now))) {
       repeats = true;
       continue;
     }
@@ -153,8 +163,13 @@ bool SflowExporter::follow_sample(Run& run, FlowSample& sample, bool is_overtake
   if (run.ports.size() == kMostPorts) {
     run.ports.clear();
   }
-  const SflowPort::News news =
-      run.ports.try_emplace(sample.source, sample).first->second.add(sample, is_overtaken, now);
+  SflowPort& port = run.ports.try_emplace(sample.source, sample).first->second;
+  const SflowPort::News news = port.add(sample, is_overtaken, now);
+  if (is_overtaken) {
+    run.awaited_packets -= std::min<std::uint64_t>(run.awaited_packets, sample.rate);
+  } else if (const std::uint64_t gaps = std::exchange(port.gaps, run.sequence.skips()); gaps != port.gaps && gaps >= run.others_gaps) {
+    run.awaited_packets += std::uint64_t{news.skipped} * sample.rate;
+  }
   if (news.drops != 0) {
     tally.counters().exporter_drops += news.drops;
     dropped_.note_lost(news.drops, now);
@@ -184,6 +199,7 @@ void SflowExporter::sweep(Time now, TrafficTally& tally) {
       tally.counters().missed += missed;
       skipped_.note_lost(missed, now);
     }
+    tally.counters().left_out_packets += run.sequence.awaits_any() ? 0 : std::exchange(run.awaited_packets, 0);
     youngest = is_steady(run) ? std::max(youngest, run.began) : youngest;
   }
   const std::ptrdiff_t side_by_side = std::ranges::count_if(runs_, [&](const Run& run) {
@@ -279,6 +295,16 @@ void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<In
         "has an uptime that gains on its datagrams' arrivals, so some samples raise no alert. Check its clock, and the "
         "path from it.",
         undated_.goes_on(now));
+  }
+  const auto exceeds_pool = [now](const Run& run) {
+    return std::ranges::any_of(run.ports, [now](const auto& port) { return port.second.exceeds().at(now); });
+  };
+  if (!counter_->declared().sampling_overrules && counter_->declared().samples == Samples::kArrivals && std::ranges::any_of(runs_, exceeds_pool)) {
+    add(kMisdeclared,
+        "sends more samples than its sample pool and its rate allow, so rates may read too high, and harmless hosts "
+        R"(can be banned. If it samples both ways, write samples = "both" in its [[exporter]]. If its rate is wrong, )"
+        "write the true one, with sampling_overrules = true.",
+        false);
   }
   if (held_longer_.at(now)) {
     add(kLongerHold,

@@ -39,7 +39,7 @@ class SflowExporter {
   /// For a datagram whose bytes have come before.
   void note_copy(Time now);
   /// Counts the samples that have not come by another way.
-  void count(SflowArrival arrival, const DatagramTicket& ticket, Time now, Unwrapper& unwrapper, TrafficTally& tally);
+  void count(SflowArrival arrival, const DatagramTicket& ticket, RouterCopies& copies, Time now, Unwrapper& unwrapper, TrafficTally& tally);
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, TrafficTally& tally);
 
@@ -66,6 +66,11 @@ class SflowExporter {
     /// Of those that have flow samples.
     Pulse datagrams;
     std::uint64_t datagram_count = 0;
+    /// The packets behind the samples of the datagrams that are awaited.
+    std::uint64_t awaited_packets = 0;
+    /// Gaps up to this one were while another replica counted the router.
+    std::uint64_t others_gaps = 0;
+    bool was_own = false;
 
     [[nodiscard]] SflowSequence::Fit fit(const SflowArrival& arrival) const {
       return sequence.fit(arrival.datagram, arrival.time, clock.delay(), sender == arrival.sender);

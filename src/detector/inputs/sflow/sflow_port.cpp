@@ -32,6 +32,8 @@ SflowPort::News SflowPort::add(const FlowSample& sample, bool is_overtaken, Time
     drops_stated_.note(now);
   }
   if (!is_overtaken) {
+    const std::uint32_t skipped = sample.sequence - std::exchange(in_order_, sample.sequence).value_or(sample.sequence) - 1;
+    news.skipped = skipped < kLargestPortGap ? skipped : 0;
     follow_pool(sample, now);
   } else if (round_) {
     round_->packets += sample.rate;
@@ -63,6 +65,8 @@ void SflowPort::follow_pool(const FlowSample& sample, Time now) {
   if (sample.pool != previous && expected >= kLeastExpected && now >= round_->may_end) {
     if (static_cast<double>(round_->packets) / sparsest_ < 0.9 * expected - 5 * std::sqrt(expected)) {
       capped_.note(now);
+    } else if (static_cast<double>(round_->packets) / sparsest_ > (1.5 * expected) + (5 * std::sqrt(expected))) {
+      exceeds_.note(now);
     }
     round_ = Round{sample.pool, now + kShortestRound};
   }

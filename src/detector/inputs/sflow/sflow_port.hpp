@@ -20,10 +20,17 @@ class SflowPort {
     /// The port numbers its samples, so this one's bytes are like no other's of this run.
     bool is_numbered = false;
     std::uint32_t drops = 0;
+    /// How many of the port's samples have not come before this one.
+    std::uint32_t skipped = 0;
   };
   News add(const FlowSample& sample, bool is_overtaken, Time now);
   /// Its samples have lately stood for fewer packets than its pool has counted.
   [[nodiscard]] const Lately& capped() const { return capped_; }
+  /// Or for far more.
+  [[nodiscard]] const Lately& exceeds() const { return exceeds_; }
+
+  /// For the caller: how many gaps its datagrams' numbers had had by the port's last sample.
+  std::uint64_t gaps = 0;
 
  private:
   /// A time in which the pool is compared with the packets that the samples stand for.
@@ -36,6 +43,8 @@ class SflowPort {
   void follow_pool(const FlowSample& sample, Time now);
 
   std::optional<std::uint32_t> sequence_;
+  /// The same, but for samples that were overtaken.
+  std::optional<std::uint32_t> in_order_;
   /// The highest count of drops, and when a sample last had it.
   std::uint32_t drops_;
   Lately drops_stated_;
@@ -47,6 +56,7 @@ class SflowPort {
   std::optional<std::uint32_t> higher_pool_;
   std::optional<Round> round_;
   Lately capped_;
+  Lately exceeds_;
 };
 
 }  // namespace tallycast::detector

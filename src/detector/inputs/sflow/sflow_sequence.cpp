@@ -69,6 +69,7 @@ SflowSequence::Place SflowSequence::add(const SflowDatagram& datagram, Time arri
     gaps_.resize(std::min(gaps_.size(), kMostGaps));
     awaited_until_ = awaited_ == 0 ? deadline : awaited_until_;
     awaited_ += ahead - 1;
+    ++skips_;
   }
   number_ = number;
   uptime_ms_ = datagram.uptime_ms;

@@ -42,6 +42,9 @@ class SflowSequence {
   Place add(const SflowDatagram& datagram, Time arrival, Time deadline);
   /// How many datagrams have become overdue.
   std::uint32_t take_missed(Time now);
+  [[nodiscard]] bool awaits_any() const { return awaited_ != 0; }
+  /// How often its numbers have skipped some.
+  [[nodiscard]] std::uint64_t skips() const { return skips_; }
   /// Keeps only the latest number and uptime.
   void forget_past();
 
@@ -67,6 +70,7 @@ class SflowSequence {
   std::deque<Gap> gaps_;
   std::uint32_t awaited_ = 0;
   Time awaited_until_;
+  std::uint64_t skips_ = 0;
 };
 
 }  // namespace tallycast::detector

@@ -120,25 +120,25 @@ class SflowSource final : public DecodingSource<SflowRouter> {
       ++tally.counters().refused;
       return true;
     }
-    const std::uint64_t hash =
-        datagram->sequence != 0 ? absl::HashOf(delivery.router.name, hash_of(delivery.bytes)) : 0;
+    RouterCopies& copies = tally.gates().copies_of(delivery.router);
+    const std::uint64_t hash = datagram->sequence != 0 ? hash_of(delivery.bytes) : 0;
     // Each input follows the numbers of what it gets, even if another has counted it.
-    const std::uint64_t inputs = hash != 0 ? note_bytes(hash, tally) : 0;
+    const std::uint64_t inputs = hash != 0 ? note_bytes(hash, copies, now) : 0;
     if ((inputs & bit_) != 0) {
       ++tally.counters().duplicates;
       part->note_copy(now);
     } else {
-      part->count({std::move(*datagram), delivery.sender, hash, delivery.arrival, inputs != 0}, delivery.ticket, now,
+      part->count({std::move(*datagram), delivery.sender, hash, delivery.arrival, inputs != 0}, delivery.ticket, copies, now,
                   unwrapper(), tally);
     }
     return true;
   }
 
   /// Gives the bits of the inputs that have had the datagram.
-  std::uint64_t note_bytes(std::uint64_t hash, TrafficTally& tally) const {
-    const std::uint64_t inputs = tally.recent_datagrams().exchange(hash, bit_).value_or(0);
+  std::uint64_t note_bytes(std::uint64_t hash, RouterCopies& copies, Time now) const {
+    const std::uint64_t inputs = copies.datagrams.exchange(hash, bit_, now).value_or(0);
     if (inputs != 0) {
-      tally.recent_datagrams().exchange(hash, inputs | bit_);
+      copies.datagrams.exchange(hash, inputs | bit_, now);
     }
     return inputs;
   }

@@ -110,6 +110,16 @@ TEST_F(DeclaredFlows, ARouterThatMeasuresOnlyDeparturesIsNamedUntilThatIsDeclare
   EXPECT_THAT(causes(now), IsEmpty());
 }
 
+TEST_F(DeclaredFlows, SoIsOneThatIsSaidToMeasureTwiceWhileItShowsOnlyOneDirection) {
+  declared.samples = Samples::kTwice;
+  for (int nth = 0; nth < 30; ++nth) {
+    report(10, passing(1, 2, 0));
+  }
+  expect_advice(R"(Write samples = "arrivals")");
+  report(10, passing(1, 2, 1));
+  EXPECT_THAT(causes(now), IsEmpty());
+}
+
 // As softflowd does.
 TEST_F(DeclaredFlows, AProbeAtOnePointMayGiveDirectionsByTheOrderOfAddresses) {
   for (const std::uint32_t source : {1U, kOutside}) {

@@ -359,6 +359,13 @@ Buffer counted_sample(std::uint32_t sequence, std::uint32_t pool) {
   return tagged(1, join({words({sequence, 1, 10, pool, 0, 1, 2}), list({header_record(100)})}));
 }
 
+TEST_F(SflowExport, NamesAnExporterThatSendsTwiceTheSamplesOfItsPool) {
+  for (std::uint32_t number = 1; number < 2000; ++number) {
+    after(2ms, {datagram({counted_sample(number, 5 * number)})});
+  }
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("exporter_misdeclared: The sFlow exporter edge sends more")));
+}
+
 TEST_F(SflowExport, NamesAnExporterThatCapsItsSamplesWithoutCountingDrops) {
   std::uint32_t pool = 0xFFFF'F000;
   std::uint32_t number = 0;
@@ -638,6 +645,19 @@ class SflowRuns : public SflowExport {
   std::uint64_t sent = 0;
 };
 
+TEST_F(SflowRuns, ThePacketsOfDatagramsThatNeverComeAreReportedAndThoseOfOvertakenOnesAreNot) {
+  Probe probe{.uptime_ms = 900'000};
+  play(probe, 30);
+  const Buffer overtaken = probe.next();
+  for (int lost = 0; lost < 7; ++lost) {
+    probe.next();
+  }
+  play(probe, 3);
+  after(10ms, {overtaken});
+  play(probe, 100);
+  EXPECT_EQ(meter.counters().left_out_packets, 70U);
+}
+
 TEST_F(SflowRuns, AllCountThoughAPortOrTheNumbersRestart) {
   Probe probe{.uptime_ms = 900'000};
   play(probe, 30);
@@ -702,7 +722,7 @@ TEST_F(SflowRuns, NorSuchCopiesWithACoarseUptimeFromTheSameSocket) {
 TEST_F(SflowRuns, NorACopyAtAnotherInputWhoseSamplesAreForgotten) {
   const Buffer bytes = Probe{7000, 900'000, 7000}.next();
   after(10ms, {bytes});
-  meter.tally().recent_samples() = {};
+  meter.tally().gates().copies_of(options.routers->all().front()).samples = RouterCopies().samples;
   port = ports.take();
   options.listen = fmt::format("127.0.0.1:{}", port);
   const auto first = std::exchange(source, listen());

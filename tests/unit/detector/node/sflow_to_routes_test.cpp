@@ -161,9 +161,9 @@ class Ingress {
     const std::uint64_t hash = hash_of(bytes);
     if (habits_.timeout > 0s) {
       flow_exporter_.count(parse_ipfix(bytes).value(), {bytes, {}, now, declared_, {}}, now, tally_);
-    } else if (!tally_.recent_datagrams().exchange(hash, {})) {
+    } else if (RouterCopies& copies = tally_.gates().copies_of(declared_); !copies.datagrams.exchange(hash, {}, now)) {
       SflowArrival arrival{.datagram = parse_sflow(bytes).value(), .hash = hash, .time = now};
-      exporter_.count(arrival, {}, now, unwrapper_, tally_);
+      exporter_.count(arrival, {}, copies, now, unwrapper_, tally_);
     }
   }
 

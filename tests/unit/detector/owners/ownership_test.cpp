@@ -580,7 +580,7 @@ TEST_F(Owners, ATrueOwnerThatStartsWithNoWitnessesFlagsWhateverMovedBefore) {
 }
 
 TEST_F(Owners, SetsThatAnOwnerCouldNotReadAreLeftToOneReplicaAndOnlyIfTheyWereItsOwn) {
-  const auto estate = [this](std::uint16_t id) -> Estate& { return *nodes[id].gates.estate_of("0"); };
+  const auto estate = [this](std::uint16_t id) -> Estate& { return nodes[id].gates.gate_of("0")->estate; };
   router().sends_to = {0, 1, 2};
   router().declared.standby = 1;
   apply();
