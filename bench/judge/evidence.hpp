@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -49,6 +50,12 @@ struct Feed {
   [[nodiscard]] bool had_counts_for(std::size_t shard) const { return ((shards >> shard) & 1U) != 0; }
 };
 
+/// What an entry adds to the sums by which feeds, updates and totals are compared. The packets are weighted by the key,
+/// or else a spray's later packets could stand in for earlier ones that are still held back.
+constexpr Counts checksum_of(Key key, Counts counts) {
+  return {counts.bytes, counts.packets * (raw(key) + std::uint64_t{1})};
+}
+
 /// An update, at its publisher.
 struct Published {
   /// In this update and its stream's earlier ones.
@@ -59,6 +66,8 @@ struct Published {
   bool complete = false;
   Duration saved = kNever;
   Duration sent{};
+  /// Of the same entries as `entries_so_far`.
+  Counts checksum_so_far;
 };
 
 /// An update, at a subscriber or a witness.
@@ -98,6 +107,8 @@ struct Admission {
   Duration at{};
   /// It ends in a zero.
   std::array<char, 32> cause{};
+  /// The node still promised to flag every flood from this rate on.
+  double sure_bits_per_s = std::numeric_limits<double>::infinity();
 };
 
 /// What a process used within the measured time.
@@ -204,9 +215,14 @@ struct Comparison {
   /// The first wrong key.
   Entry found;
   Counts expected;
+  /// Of all its totals.
+  Counts checksum;
+  /// It takes every update, and has applied none since it gave its vector. So that vector says what its totals hold.
+  bool is_of_vector = false;
 
   void check(Key key, const Counts& total, const Counts& truth) {
     ++checked;
+    checksum += checksum_of(key, total);
     excessive += total.bytes > truth.bytes || total.packets > truth.packets ? 1 : 0;
     if (total != truth && wrong++ == 0) {
       found = {key, total};

@@ -61,7 +61,7 @@ class FloodJudge {
         first_(first_flags(scenario, evidence)) {
     for (const LifeEvidence& life : evidence.lives) {
       for (const Admission& admission : life.admissions) {
-        admitted_[life.node].insert(admission.at);
+        admitted_[life.node].emplace(admission.at, admission.sure_bits_per_s);
       }
     }
   }
@@ -86,7 +86,7 @@ class FloodJudge {
                        (slowest.flagged != kNever ? fmt::format(", until {:.4f} s", to_seconds(slowest.flagged)) : ""));
     }
     const auto silent = std::ranges::find_if(
-        owed, [&](const Owed& it) { return it.flagged > latest && !has_admitted(it.replica, attack.begin); });
+        owed, [&](const Owed& it) { return it.flagged > latest && !has_admitted(it.replica, attack); });
     if (silent != owed.end()) {
       unreported_.push_back(describe(*silent) + describe_silence(silent->replica, attack.begin));
     }
@@ -183,13 +183,16 @@ class FloodJudge {
                     times_last_.size(), often->first, often->second));
   }
 
-  [[nodiscard]] bool has_admitted(std::uint16_t replica, Duration since) const {
+  /// A weakness is no excuse while the node still promises to flag a flood of this size.
+  [[nodiscard]] bool has_admitted(std::uint16_t replica, const Attack& attack) const {
     const auto times = admitted_.find({Role::kReplica, replica});
     if (times == admitted_.end()) {
       return false;
     }
-    const auto first = times->second.lower_bound(since);
-    return first != times->second.end() && *first <= since + travel_ + kLatestAdmission;
+    const double bits_per_s = attack.strength * 8 * gbps_to_bytes_per_s(scenario_->detect.threshold_gbps);
+    return std::any_of(times->second.lower_bound(attack.begin),
+                       times->second.upper_bound(attack.begin + travel_ + kLatestAdmission),
+                       [&](const auto& admission) { return admission.second > bits_per_s; });
   }
 
   [[nodiscard]] std::string describe_silence(std::uint16_t replica, Duration at) const {
@@ -198,9 +201,9 @@ class FloodJudge {
       return "";
     }
     const auto next = times->second.lower_bound(at);
-    return (next != times->second.begin() ? fmt::format(", which showed one at {:.2f} s", to_seconds(*std::prev(next)))
+    return (next != times->second.begin() ? fmt::format(", which showed one at {:.2f} s", to_seconds(std::prev(next)->first))
                                           : "") +
-           (next != times->second.end() ? fmt::format(", and the next at {:.2f} s", to_seconds(*next)) : "");
+           (next != times->second.end() ? fmt::format(", and the next at {:.2f} s", to_seconds(next->first)) : "");
   }
 
   const Scenario* scenario_;
@@ -208,7 +211,8 @@ class FloodJudge {
   Atlas atlas_;
   Duration travel_;
   FirstFlags first_;
-  std::map<NodeId, std::set<Duration>> admitted_;
+  /// The sure rates that came with each node's weaknesses, by time.
+  std::map<NodeId, std::multimap<Duration, double>> admitted_;
   std::size_t judged_ = 0;
   std::vector<Duration> excuses_;
   std::vector<std::string> unreported_;
@@ -224,7 +228,7 @@ class FloodJudge {
 std::vector<std::string> weaknesses(const Scenario& scenario, const RunEvidence& evidence) {
   std::map<std::string, std::pair<std::set<NodeId>, std::vector<Duration>>> causes;
   for (const LifeEvidence& life : evidence.lives) {
-    for (const auto& [at, cause] : life.admissions) {
+    for (const auto& [at, cause, sure] : life.admissions) {
       if (at >= Duration{} && at <= scenario.length) {
         causes[cause.data()].first.insert(life.node);
         causes[cause.data()].second.push_back(at);

@@ -37,6 +37,18 @@ Report Judge::report(std::span<const Comparison> comparisons) const {
   return report;
 }
 
+Counts Judge::checksum_under_vector(std::uint16_t replica) const {
+  const auto lives = std::views::reverse(evidence_.lives);
+  const auto life = std::ranges::find(lives, NodeId{Role::kReplica, replica}, &LifeEvidence::node);
+  Counts sum;
+  for (const UpdateId& position : life->positions) {
+    if (const auto [from, nth] = coverages_.find(position); from != nullptr) {
+      sum += from->stream->updates[nth].checksum_so_far;
+    }
+  }
+  return sum;
+}
+
 void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report) const {
   std::uint64_t wrong = 0;
   std::uint64_t pending = 0;
@@ -46,6 +58,12 @@ void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report
   const bool is_exact = brief_.came_to_rest && !has_crash;
   for (const Comparison& it : comparisons) {
     checked += it.checked;
+    // Totals that are only behind still match their vector.
+    if (it.answered && it.is_of_vector && it.checksum != checksum_under_vector(it.replica)) {
+      wrong += std::max<std::uint64_t>(it.wrong, 1);
+      lines.push_back(fmt::format("replica {} has totals that are not the sum of the updates in its vector", it.replica));
+      continue;
+    }
     wrong += is_exact ? it.wrong : it.excessive;
     pending += is_exact ? 0 : it.wrong - it.excessive;
     if (it.wrong > 0) {

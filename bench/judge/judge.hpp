@@ -24,6 +24,7 @@ class Judge {
   [[nodiscard]] Report report(std::span<const Comparison> comparisons) const;
 
  private:
+  [[nodiscard]] Counts checksum_under_vector(std::uint16_t replica) const;
   void judge_totals(std::span<const Comparison> comparisons, Report& report) const;
   void judge_reads(Report& report) const;
   void judge_floods(Report& report) const;

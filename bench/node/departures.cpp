@@ -44,7 +44,8 @@ void Departures::on_published(const PublishedUpdate& update) {
   stream.updates.push({.entries_so_far = shard.entries,
                        .feed = complete ? shard.feed : static_cast<std::uint32_t>(fed.size() - 1),
                        .complete = complete,
-                       .sent = now});
+                       .sent = now,
+ .checksum_so_far = shard.published});
 }
 
 void Departures::on_saved(const Ack& ack, Time /*now*/) {

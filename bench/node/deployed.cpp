@@ -72,6 +72,10 @@ void Deployed::start_monitor(Record& record) {
     const std::scoped_lock alone(admitting_);
     for (const Weakness& weakness : report.status.weaknesses) {
       Admission admission{.at = record.now()};
+      // The limits for hosts have a sure rate of their own, which only a sentence gives.
+      if (report.sure && weakness.cause != "host_limits") {
+        admission.sure_bits_per_s = report.sure->bits_per_s;
+      }
       weakness.cause.copy(admission.cause.data(), admission.cause.size() - 1);
       record.admissions.push(admission);
     }

@@ -188,9 +188,12 @@ class Attendant {
     }
     if (const Task task = record_.orders.task; task != record_.done) {
       if (task == Task::kGivePositions) {
+        change_before_positions_ = record_.last_change;
+        record_.positions.clear();
         std::ranges::for_each(harness_->replica().positions(), [&](const Position& it) { record_.positions.push(it); });
-      } else {
+      } else if (task == Task::kCompare) {
         harness_->reader()->compare_totals();
+        record_.comparison.is_of_vector &= record_.last_change.load() == change_before_positions_;
       }
       record_.done = task;
     }
@@ -231,6 +234,7 @@ class Attendant {
 
   Record& record_;
   Meter meter_;
+  Duration change_before_positions_{};
   std::optional<ReplicaHarness> harness_;
   std::optional<AggregatorHarness> aggregator_;
   /// At a witness.

@@ -114,6 +114,7 @@ void Reader::compare_totals() {
     }
   }
   record_.comparison.answered = true;
+  record_.comparison.is_of_vector = subscription_ == Subscription::kAll && !scenario_.cluster.takes_sums();
 }
 
 }  // namespace tallycast::bench

@@ -84,12 +84,6 @@ struct Orders {
 
 inline constexpr std::size_t kMostMetrics = 512;
 
-/// What an entry adds to the sums that tell whether the updates have caught up with the feeds. The packets are weighted
-/// by the key, or else a spray's later packets could stand in for earlier ones that are still held back.
-constexpr Counts checksum_of(Key key, Counts counts) {
-  return {counts.bytes, counts.packets * (raw(key) + std::uint64_t{1})};
-}
-
 struct StreamRecord {
   std::atomic<Life> life;
   std::atomic<std::uint64_t> first_number;

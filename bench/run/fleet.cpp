@@ -154,6 +154,47 @@ Rest Fleet::rest() {
   return rest;
 }
 
+std::vector<UpdateId> Fleet::saved_ends() {
+  std::vector<UpdateId> ends;
+  for (auto& [node, member] : members_) {
+    for (std::uint8_t shard = 0; member.live() && shard < brief_.scenario.cluster.shards; ++shard) {
+      StreamRecord& stream = member.record().streams.at(shard);
+      const std::span<const Published> updates = stream.updates.items();
+      const auto saved = std::ranges::partition_point(updates, [](const Published& it) { return it.saved != kNever; });
+      if (const std::uint64_t entries = saved == updates.begin() ? 0 : saved[-1].entries_so_far; entries != 0) {
+        const auto last = std::ranges::lower_bound(updates, entries, {}, &Published::entries_so_far);
+        ends.push_back({.publisher = node.id,
+                        .life = stream.life,
+                        .number = stream.first_number + static_cast<std::uint64_t>(last - updates.begin()),
+                        .shard = shard});
+      }
+    }
+  }
+  return ends;
+}
+
+bool Fleet::has_applied(std::span<const UpdateId> ends) {
+  const auto stream_of = [](const UpdateId& it) { return std::tuple(it.publisher, it.shard, it.life); };
+  take_positions();
+  return std::ranges::all_of(std::views::values(members_), [&](Member& member) {
+    if (!member.subscribes() || !member.live() ||
+        subscription_of(brief_.scenario.cluster, member.node().id) != Subscription::kAll) {
+      return true;
+    }
+    const std::span<const UpdateId> vector = member.record().positions.items();
+    return std::ranges::all_of(ends, [&](const UpdateId& end) {
+      const auto found = std::ranges::find(vector, stream_of(end), stream_of);
+      return found != vector.end() && found->number >= end.number;
+    });
+  });
+}
+
+void Fleet::take_positions() {
+  // A task is done only if it differs from the last.
+  perform(Task::kNone);
+  perform(Task::kGivePositions);
+}
+
 void Fleet::silence() {
   std::ranges::for_each(std::views::values(members_), &Member::silence);
   sleep_until(Clock::now() + kSettleBeforeStart);

@@ -33,10 +33,14 @@ class Fleet {
   /// Makes the faults, and returns when the traffic ends, with how many of the machine's cores were busy meanwhile.
   double run(Time start, std::vector<Time> publisher_starts);
   [[nodiscard]] Rest rest();
+  /// The last saved update with counts in each stream of this host's live replicas.
+  [[nodiscard]] std::vector<UpdateId> saved_ends();
+  /// Whether each live subscriber of all topics has all of these in its totals.
+  [[nodiscard]] bool has_applied(std::span<const UpdateId> ends);
   /// Cuts every node off, so that totals stand still and an overloaded machine has time to compare them.
   void silence();
   /// Has the live subscribers record their vectors. No host may call collect() until all have done this.
-  void take_positions() { perform(Task::kGivePositions); }
+  void take_positions();
   /// What was recorded. The live subscribers stay up, to be compared.
   RunEvidence collect();
   std::vector<Comparison> compare(std::span<const Counts> truth);

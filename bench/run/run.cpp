@@ -75,7 +75,22 @@ double run_traffic(const Brief& brief, const Options& options, Duration clock_of
   return fleet.run(start, std::move(publisher_starts));
 }
 
-/// Waits until the totals have stopped changing. After a fault that never ends, some counts may never be saved.
+template <typename T>
+void append(std::vector<T>& to, std::vector<T>& from) {
+  std::ranges::move(from, std::back_inserter(to));
+}
+
+/// A subscriber that fetches a snapshot is behind, though its totals stand still.
+bool are_level(Hosts& hosts, Fleet& fleet) {
+  std::vector<UpdateId> ends;
+  for (std::vector<UpdateId>& part : hosts.exchange(fleet.saved_ends())) {
+    append(ends, part);
+  }
+  return std::ranges::count(hosts.exchange(std::uint8_t{fleet.has_applied(ends)}), 0) == 0;
+}
+
+/// Waits until the totals have all that was saved, and have stopped changing. After a fault that never ends, some counts
+/// may never be saved.
 /// Returns false if it gave up.
 bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
   const Duration slack = 4 * longest_hop(brief.scenario);
@@ -84,7 +99,11 @@ bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
     return rest.drained ? rest.quiet > kQuiet + slack : lasting_fault && rest.quiet > 4 * kQuiet + slack;
   };
   const Time deadline = Clock::now() + rest_limit(brief.scenario) + (4 * slack);
-  while (!std::ranges::all_of(hosts.exchange(fleet.rest()), at_rest)) {
+  const auto has_ended = [&] {
+    const std::vector<Rest> rests = hosts.exchange(fleet.rest());
+    return std::ranges::all_of(rests, at_rest) && (!std::ranges::all_of(rests, &Rest::drained) || are_level(hosts, fleet));
+  };
+  while (!has_ended()) {
     if (hosts.share(Clock::now() > deadline)) {
       fleet.silence();
       return false;
@@ -92,11 +111,6 @@ bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
     sleep_until(Clock::now() + milliseconds(100));
   }
   return true;
-}
-
-template <typename T>
-void append(std::vector<T>& to, std::vector<T>& from) {
-  std::ranges::move(from, std::back_inserter(to));
 }
 
 /// Host 0 finds the truth, each host's subscribers are compared with it, and host 0 makes the report.

@@ -292,5 +292,39 @@ TEST_F(JudgeTest, AMissIsUnreportedUnlessEachWhoMissedItShowsAWeaknessWithinTwoS
   EXPECT_EQ(verdict().get("missed_floods"), 1);
 }
 
+TEST_F(JudgeTest, AWeaknessExcusesNoMissOfAFloodThatItsSureRateStillPromised) {
+  const double flood_bits_per_s = brief.attacks.at(0).strength * brief.scenario.detect.threshold_gbps * 1e9;
+  evidence.lives[1].flags.clear();
+  evidence.lives[1].admissions = {{.at = 900ms, .sure_bits_per_s = 0.9 * flood_bits_per_s}};
+  EXPECT_EQ(verdict().get("unreported_misses"), 1);
+  evidence.lives[1].admissions.push_back({.at = 1000ms, .sure_bits_per_s = 1.1 * flood_bits_per_s});
+  EXPECT_EQ(verdict().get("unreported_misses"), 0);
+}
+
+TEST_F(JudgeTest, TotalsThatAreBehindMustStillBeTheSumUnderTheirVector) {
+  constexpr std::size_t kApplied = 50;
+  brief.came_to_rest = false;
+  for (std::uint16_t publisher = 0; publisher < bodies.size(); ++publisher) {
+    Stream& stream = evidence.lives[publisher].streams[0];
+    for (const auto& body : std::span(bodies[publisher]).first(kApplied)) {
+      std::ranges::for_each(body, [&](const auto& entry) {
+        stream.updates[kApplied - 1].checksum_so_far += checksum_of(entry.first, entry.second);
+      });
+    }
+    evidence.lives[0].positions.push_back({publisher, stream.life, stream.first_number + kApplied - 1});
+  }
+  const auto wrong_with = [this](std::size_t updates) {
+    const Judge judge(brief, evidence);
+    const std::vector<Counts> held = totals(updates);
+    Comparison comparison{.answered = true, .is_of_vector = true};
+    for (std::uint32_t key = 0; key < held.size(); ++key) {
+      comparison.check(Key{key}, held[key], judge.totals()[key]);
+    }
+    return judge.report({&comparison, 1}).get("wrong_totals");
+  };
+  EXPECT_EQ(wrong_with(kApplied), 0);
+  EXPECT_GT(wrong_with(kApplied - 1), 0);
+}
+
 }  // namespace
 }  // namespace tallycast::bench
