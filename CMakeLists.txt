@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tallycast VERSION 0.13.0 LANGUAGES CXX
+project(tallycast VERSION 0.14.0 LANGUAGES CXX
         DESCRIPTION "Exact network-wide counters, replicated through a sequencing switch")
 
 # A project that embeds Tallycast gets the library alone, and needs none of the other parts' dependencies.

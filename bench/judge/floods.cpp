@@ -201,8 +201,9 @@ class FloodJudge {
       return "";
     }
     const auto next = times->second.lower_bound(at);
-    return (next != times->second.begin() ? fmt::format(", which showed one at {:.2f} s", to_seconds(std::prev(next)->first))
-                                          : "") +
+    return (next != times->second.begin()
+                ? fmt::format(", which showed one at {:.2f} s", to_seconds(std::prev(next)->first))
+                : "") +
            (next != times->second.end() ? fmt::format(", and the next at {:.2f} s", to_seconds(next->first)) : "");
   }
 

@@ -61,7 +61,8 @@ void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report
     // Totals that are only behind still match their vector.
     if (it.answered && it.is_of_vector && it.checksum != checksum_under_vector(it.replica)) {
       wrong += std::max<std::uint64_t>(it.wrong, 1);
-      lines.push_back(fmt::format("replica {} has totals that are not the sum of the updates in its vector", it.replica));
+      lines.push_back(
+          fmt::format("replica {} has totals that are not the sum of the updates in its vector", it.replica));
       continue;
     }
     wrong += is_exact ? it.wrong : it.excessive;

@@ -45,7 +45,7 @@ void Departures::on_published(const PublishedUpdate& update) {
                        .feed = complete ? shard.feed : static_cast<std::uint32_t>(fed.size() - 1),
                        .complete = complete,
                        .sent = now,
- .checksum_so_far = shard.published});
+                       .checksum_so_far = shard.published});
 }
 
 void Departures::on_saved(const Ack& ack, Time /*now*/) {

@@ -89,9 +89,8 @@ bool are_level(Hosts& hosts, Fleet& fleet) {
   return std::ranges::count(hosts.exchange(std::uint8_t{fleet.has_applied(ends)}), 0) == 0;
 }
 
-/// Waits until the totals have all that was saved, and have stopped changing. After a fault that never ends, some counts
-/// may never be saved.
-/// Returns false if it gave up.
+/// Waits until the totals have all that was saved, and have stopped changing. After a fault that never ends, some
+/// counts may never be saved. Returns false if it gave up.
 bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
   const Duration slack = 4 * longest_hop(brief.scenario);
   const bool lasting_fault = std::ranges::any_of(brief.faults, [](const Fault& fault) { return !fault.end; });
@@ -101,7 +100,8 @@ bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
   const Time deadline = Clock::now() + rest_limit(brief.scenario) + (4 * slack);
   const auto has_ended = [&] {
     const std::vector<Rest> rests = hosts.exchange(fleet.rest());
-    return std::ranges::all_of(rests, at_rest) && (!std::ranges::all_of(rests, &Rest::drained) || are_level(hosts, fleet));
+    return std::ranges::all_of(rests, at_rest) &&
+           (!std::ranges::all_of(rests, &Rest::drained) || are_level(hosts, fleet));
   };
   while (!has_ended()) {
     if (hosts.share(Clock::now() > deadline)) {

@@ -1,6 +1,6 @@
 # 14701. A fresh answer lacks an update that a stalled switch has stamped
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -45,11 +45,14 @@ P4 promises stamped updates only on a healthy network, and a switch that holds f
 
 ## Fix
 
-None in the code. The promises now say that a stalled switch is not a healthy network. The judge is as strict as before, so it may count such an answer again. One whose detail says "stamped" is likely to be this. One that says "saved" would be a new and worse bug.
+Each Progress now says for how long its witness has held updates that are not on its disk, and a taker adds that time to its age. So a fresh answer has every update that had *reached two witnesses* 20 ms before, whether or not it was saved. That covers the row with 37 false answers, in which the witnesses' sender had been woken.
+In health it should cost nothing, since a taker already counted the wait of its own oldest unsaved update. Progress has four more bytes.
 
-A replica could call itself stale whenever any switch is silent, but then losing a spare switch would cost freshness. A witness could hold τ back to its oldest stamp that is not on disk, but that makes answers older, and fails if its own copy is held up too. Neither was built.
-The judge could excuse these answers if switches recorded how long they hold a stamped frame.
+The first version set τ itself back. A taker can date only a τ that is later than one of its last two samples of the switch's clock, so with slow disks it would have had no proof at all, and never caught up. The separate field leaves the proof of what is saved as it was.
+
+What is left is an update that a switch has stamped and given to nobody. Take two histories with a spare switch B. In the first, B stamps an update and stands still. In the second, it stands still a moment sooner. Every other node gets the same datagrams in both, until the publisher sends the update again through A. The first history needs a stale answer 20 ms after the stamp, and the second allows a fresh one.
+So a node could keep that half of P4 only by calling itself stale whenever any switch has been silent for 20 ms, until every publisher has been heard since. Each switch would need to send every taker a datagram in each tick, and the loss of an idle spare would cost up to 300 ms of freshness. That was not built. Nobody can act on such a stamp meanwhile, since a publisher learns it only with its acknowledgment. No second reader has tried to break this argument yet.
 
 ## Test
 
-None.
+`FreshnessWithUpdates.WhatAStalledSwitchGaveOnlyToTheWitnessesMakesAnswersStaleWhileTheirDisksSync` failed with all three of its seeds before the fix. The mutant `unsynced_ignored` takes the rule away.

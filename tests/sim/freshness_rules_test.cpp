@@ -298,6 +298,22 @@ TEST_P(FreshnessRules, PublishersAreHeardThroughRepairsAloneWhenTheirSwitchIsOut
   EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, 100ms));
 }
 
+TEST(FreshnessWithUpdates, WhatAStalledSwitchGaveOnlyToTheWitnessesMakesAnswersStaleWhileTheirDisksSync) {
+  for (const std::uint64_t seed : {2, 4, 6}) {
+    Plan plan = small_plan(3);
+    plan.seed = seed;
+    Script sim(std::move(plan));
+    sim.fabric.drop(to({kR0}) & counts());
+    for (const NodeId witness : {kW0, kW1, kW2}) {
+      sim.stall(witness, 18ms);
+    }
+    sim.hosts.replica(kR1).publish({kKey, kCounts});
+    sim.run_for(24ms);
+    EXPECT_EQ(sim.total(kR0), Counts{});
+    EXPECT_FALSE(sim.fresh(kR0));
+  }
+}
+
 TEST_P(FreshnessRules, AnOldHoleMakesAnswersStaleUntilItsPublisherIsGone) {
   Script sim(plan_for(3));
   sim.publish(kR1);

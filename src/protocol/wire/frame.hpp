@@ -16,7 +16,7 @@
 namespace tallycast {
 
 /// The first byte of a frame on the wire: a marker in the high four bits and the version in the low four.
-inline constexpr std::uint8_t kWireVersion = 0xCC;
+inline constexpr std::uint8_t kWireVersion = 0xCD;
 /// The first byte of a plain frame, as machines, images and files hold it. Its signature is void.
 inline constexpr std::uint8_t kPlainVersion = 0xC5;
 inline constexpr std::size_t kMaxDatagram = 1472;

@@ -121,7 +121,7 @@ struct Update {
 struct Progress {
   static constexpr Kind kKind = Kind::kProgress;
   /// All but `low_bits`.
-  static constexpr std::size_t kOverhead = 51;
+  static constexpr std::size_t kOverhead = 55;
   WitnessLives lives{};
   Epoch epoch{};
   std::uint64_t tau_us = 0;
@@ -131,7 +131,11 @@ struct Progress {
   std::uint8_t width = 0;
   /// For each publisher in turn, the low `width` bytes of the number reached in its current stream.
   Bytes low_bits;
-  static void fields(auto& io, auto& m) { io(m.lives, m.epoch, U48(m.tau_us), m.digest, m.width, m.low_bits); }
+  /// The vector has all that had reached the witness this long before `tau_us`, saved or not.
+  std::uint32_t unsynced_us = 0;
+  static void fields(auto& io, auto& m) {
+    io(m.lives, m.epoch, U48(m.tau_us), m.unsynced_us, m.digest, m.width, m.low_bits);
+  }
 };
 
 /// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.

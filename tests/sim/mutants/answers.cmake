@@ -19,6 +19,7 @@ mutant(any_vector_is_held ALaterProofAndAHigherVectorDoNotCoverTheLastAnswer P2 
        "return digest == other.digest;" "return true;")
 mutant(one_disk_proves WithAWitnessUnheardEitherOtherDiskMayHaveWhatIsSaved P4 exact/repair/proof.cpp "covered_.of_two()"
        "covered_.of_any()")
+edit(one_disk_proves exact/repair/proof.cpp "covered_unsynced_.of_two()" "covered_unsynced_.of_any()")
 mutant(fresh_while_disks_stall AnswersAreStaleWhileStampedUpdatesWaitForTheDisks P4 exact/serving/server.cpp
        "std::clamp(stamped + sums::kSavingAllowed, just_stale, proof.proven())" "proof.proven()")
 mutant(fresh_while_updates_wait ATakerOfUpdatesIsStaleWhileAStampedUpdateWaitsForTheDisks P4 exact/repair/proof.cpp
@@ -35,7 +36,9 @@ mutant(old_multicasts_heard APublisherThatLivedAndDiedDuringAPauseIsSilent P4 ex
 mutant(held_welcome_believed FramesThatWereHeldUpAreNoSignOfLife P4 fabric/link/switch_clock.cpp "now - asked < kPromptAnswer"
        "true")
 mutant(holes_ignored AnOldHoleMakesAnswersStaleUntilItsPublisherIsGone P4 exact/replica/subscriber.cpp
-       "std::min(proof_.proven(), proof_.oldest_lacking(now))" "proof_.proven()")
+       "std::min(proof_.witnessed(), proof_.oldest_lacking(now))" "proof_.witnessed()")
+mutant(unsynced_ignored WhatAStalledSwitchGaveOnlyToTheWitnessesMakesAnswersStaleWhileTheirDisksSync P4
+       exact/replica/subscriber.cpp "proof_.witnessed()" "proof_.proven()")
 
 # Calls.
 mutant(calls_mixed RandomCallsKeepTheirOrderUnderLossAndAnOutage P2 exact/replica/pending_tick.cpp

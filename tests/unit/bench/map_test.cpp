@@ -304,7 +304,7 @@ TEST_F(JudgeTest, AWeaknessExcusesNoMissOfAFloodThatItsSureRateStillPromised) {
 TEST_F(JudgeTest, TotalsThatAreBehindMustStillBeTheSumUnderTheirVector) {
   constexpr std::size_t kApplied = 50;
   brief.came_to_rest = false;
-  for (std::uint16_t publisher = 0; publisher < bodies.size(); ++publisher) {
+  for (std::uint16_t publisher = 0; publisher < brief.scenario.cluster.replicas; ++publisher) {
     Stream& stream = evidence.lives[publisher].streams[0];
     for (const auto& body : std::span(bodies[publisher]).first(kApplied)) {
       std::ranges::for_each(body, [&](const auto& entry) {

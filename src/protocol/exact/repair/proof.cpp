@@ -118,7 +118,7 @@ bool Proof::on_receipt(std::size_t witness, const Progress& receipt, std::option
   if (!ledger_->sums_in_turns) {
     ledger_->sum_due(now);
   }
-  claim(witness, std::move(*target), after, now);
+  claim(witness, std::move(*target), after, std::chrono::microseconds(receipt.unsynced_us), now);
   return true;
 }
 
@@ -127,17 +127,17 @@ void Proof::on_overheard(std::size_t witness, Target vector, std::optional<Time>
     ledger_->want(*stream, number, std::nullopt, now);
     ledger_->save(*stream, std::min(number, stream->on_disk), now);
   }
-  claim(witness, std::move(vector), after, now);
+  claim(witness, std::move(vector), after, {}, now);
 }
 
-void Proof::claim(std::size_t witness, Target vector, std::optional<Time> after, Time now) {
+void Proof::claim(std::size_t witness, Target vector, std::optional<Time> after, Duration unsynced, Time now) {
   if (after && *after <= now) {
     std::deque<Claim>& claims = claims_[witness];
     // The oldest are the first to be reached.
     if (claims.size() == kMostClaims) {
       claims.pop_back();
     }
-    claims.push_back({*after, std::move(vector)});
+    claims.push_back({*after, unsynced, std::move(vector)});
   }
 }
 
@@ -151,6 +151,7 @@ void Proof::on_vector(std::size_t witness, const PeerVector& vector, Time now) {
 void Proof::forget(std::size_t witness) {
   claims_[witness].clear();
   covered_.forget(witness);
+  covered_unsynced_.forget(witness);
   for (Stream& stream : ledger_->streams.all()) {
     stream.disks.forget(witness);
   }
@@ -163,6 +164,7 @@ void Proof::advance(Time now) {
     for (std::size_t index = claims.size(); index-- > 0;) {
       if (claims[index].target.summed()) {
         covered_.state(witness, claims[index].after);
+        covered_unsynced_.state(witness, claims[index].after - claims[index].unsynced);
         spare_[witness] = std::move(claims[index].target);
         claims.erase(claims.begin(), claims.begin() + static_cast<std::ptrdiff_t>(index) + 1);
         break;
@@ -170,6 +172,7 @@ void Proof::advance(Time now) {
     }
   }
   proven_ = std::max(proven_, covered_.of_two());
+  witnessed_ = std::max(witnessed_, covered_unsynced_.of_two());
 
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const Waiting& first = waiting_.front();

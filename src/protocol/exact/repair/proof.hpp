@@ -41,6 +41,9 @@ class Proof {
 
   /// Everything saved before this is in the totals. kLongAgo if nothing is proved.
   [[nodiscard]] Time proven() const { return proven_; }
+  /// So is everything that had reached two witnesses before this, which is no later. A switch may have stalled after it
+  /// gave them an update, and before it gave it to this node.
+  [[nodiscard]] Time witnessed() const { return witnessed_; }
   /// When the oldest update was stamped that is not in the totals, and is known here or may be on its way from another
   /// region. At the latest it is `now`.
   [[nodiscard]] Time oldest_lacking(Time now) const;
@@ -52,6 +55,8 @@ class Proof {
  private:
   struct Claim {
     Time after;
+    /// As in Progress.
+    Duration unsynced;
     Target target;
   };
   struct Place {
@@ -82,7 +87,7 @@ class Proof {
     Time unsaved_at = kLongAgo;
   };
 
-  void claim(std::size_t witness, Target vector, std::optional<Time> after, Time now);
+  void claim(std::size_t witness, Target vector, std::optional<Time> after, Duration unsynced, Time now);
   void on_disk(std::size_t witness, Stream& stream, std::uint64_t number);
   const Dating& dating_of(const Stamp& stamp, Time now);
   void note_waiting(const Place& place, Time stamped);
@@ -99,6 +104,8 @@ class Proof {
   std::array<std::deque<Claim>, kWitnesses> claims_;
   Tally<Time> covered_{kLongAgo};
   Time proven_ = kLongAgo;
+  Tally<Time> covered_unsynced_{kLongAgo};
+  Time witnessed_ = kLongAgo;
   /// In the order in which they were applied. Any but the first may have been summed.
   Fifo<Waiting> waiting_;
   /// Their times rise, and the first has the first that waits.

@@ -184,7 +184,7 @@ std::optional<Duration> Subscriber::age(Time now) const {
   if (!caught_up_ || proof_.proven() == kLongAgo) {
     return std::nullopt;
   }
-  return now - std::min(proof_.proven(), proof_.oldest_lacking(now));
+  return now - std::min(proof_.witnessed(), proof_.oldest_lacking(now));
 }
 
 Freshness Subscriber::freshness(Time now) const {

@@ -48,7 +48,7 @@ void Receipts::on_passed(NodeId from, const Frame& frame, Time now) {
   }
 }
 
-Time Receipts::poll(const BlockDigest& head, Telling progress, Time now) {
+Time Receipts::poll(const BlockDigest& head, Telling progress, Time synced_until, Time now) {
   const bool with_progress = progress != Telling::kNone;
   if (unreturned_since_ != kNever && now - unreturned_since_ >= link_->timeout()) {
     const NodeId left = link_->current();
@@ -63,14 +63,14 @@ Time Receipts::poll(const BlockDigest& head, Telling progress, Time now) {
     unreturned_since_ = std::min(unreturned_since_, now);
   }
   if (with_progress && now >= progress_due_) {
-    send_progress(progress == Telling::kDated, now);
+    send_progress(progress == Telling::kDated, synced_until, now);
   }
   return std::min({digests_due, with_progress ? progress_due_ : kNever,
                    unreturned_since_ == kNever ? kNever : unreturned_since_ + link_->timeout()});
 }
 
 /// Detours take every other turn, so that they add nothing. Most nodes hear all switches, and miss none.
-void Receipts::send_progress(bool is_dated, Time now) {
+void Receipts::send_progress(bool is_dated, Time synced_until, Time now) {
   Detours::Switches switches =
       went_straight_ ? detours_.around(link_->current(), kProgressTopic, now) : Detours::Switches{};
   went_straight_ = switches.empty();
@@ -78,7 +78,8 @@ void Receipts::send_progress(bool is_dated, Time now) {
     switches.push_back(link_->current());
     unreturned_since_ = std::min(unreturned_since_, now);
   }
-  Progress receipt{.lives = lives_->all()};
+  Progress receipt{.lives = lives_->all(),
+                   .unsynced_us = static_cast<std::uint32_t>((now - synced_until) / std::chrono::microseconds(1))};
   streams_->describe(receipt, low_bits_, max_body(context_->cluster.tuning));
   for (const NodeId through : switches) {
     const Stamp date = is_dated ? link_->latest(through) : Stamp{};

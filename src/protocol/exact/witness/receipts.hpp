@@ -19,12 +19,13 @@ class Receipts {
   /// In place of that, for a frame that is the second thread's. It has not been checked.
   void on_passed(NodeId from, const Frame& frame, Time now);
   void on_synced() { digests_.on_disks(); }
-  /// Only while this witness's word counts. `head` is all of a digest but its rows.
-  Time poll(const BlockDigest& head, Telling progress, Time now);
+  /// Only while this witness's word counts. `head` is all of a digest but its rows. The disk has all that came
+  /// before `synced_until`.
+  Time poll(const BlockDigest& head, Telling progress, Time synced_until, Time now);
 
  private:
   void on_detour(NodeId from, Topic topic, const Detour& detour, Time now);
-  void send_progress(bool is_dated, Time now);
+  void send_progress(bool is_dated, Time synced_until, Time now);
 
   Context* context_;
   SwitchLink* link_;

@@ -624,7 +624,7 @@ Time WitnessMachine::poll(Time now) {
     }
     trim(now);
     const BlockDigest head{.lives = lives_.all(), .present = present(now), .is_crowded = crowding_.hinders_saving(now)};
-    next = std::min(next, receipts_.poll(head, progress_to_tell(now), now));
+    next = std::min(next, receipts_.poll(head, progress_to_tell(now), log_.synced_until(), now));
   }
   next = std::min(next, acceptor_.poll(phase_ == Phase::kActive && log_.lives_on_disk() == lives_.all(), now));
   next = std::min(next, serve(now));
