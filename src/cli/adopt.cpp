@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/output.hpp"
 #include "cli/running.hpp"
 #include "detector/api/backup_api.hpp"
 #include "detector/http/http_client.hpp"
@@ -25,7 +26,7 @@ int adopt(const std::filesystem::path& cluster_file, const NamedShards& shards) 
     if (!answers[nth].ok()) {
       failures += fmt::format("\n{}: {}", name, answers[nth].error());
     } else if (answers[nth].body.value("adopted", false)) {
-      fmt::print("{} takes its copied folder for its own, and starts again.\n", name);
+      tell("{} takes its copied folder for its own, and starts again.\n", name);
       has_adopted = true;
     }
   }
@@ -33,7 +34,7 @@ int adopt(const std::filesystem::path& cluster_file, const NamedShards& shards) 
     throw Error("not every witness has answered; if its folder was moved too, start it and run this again" + failures);
   }
   if (!has_adopted) {
-    fmt::print("No witness waits on a copied folder, so nothing was changed.\n");
+    tell("No witness waits on a copied folder, so nothing was changed.\n");
   }
   return 0;
 }

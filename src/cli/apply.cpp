@@ -12,6 +12,7 @@
 #include "cli/difference.hpp"
 #include "cli/folder_revision.hpp"
 #include "cli/followers.hpp"
+#include "cli/output.hpp"
 #include "cli/text_output.hpp"
 #include "detector/api/apply_api.hpp"
 #include "detector/api/prefix_api.hpp"
@@ -72,15 +73,15 @@ bool is_within(const detector::Grants& some, const Revision& revision) {
 void print_summary(const char* heading, const Json& summary) {
   const auto count = summary.at("count").get<std::size_t>();
   const auto first = summary.at("first").get<std::vector<std::string>>();
-  fmt::print("Prefixes {}: {}{}\n", heading, grouped(count),
-             count == 0 ? "" : fmt::format(" ({}{})", fmt::join(first, ", "), count > first.size() ? ", ..." : ""));
+  tell("Prefixes {}: {}{}\n", heading, grouped(count),
+       count == 0 ? "" : fmt::format(" ({}{})", fmt::join(first, ", "), count > first.size() ? ", ..." : ""));
 }
 
 void print_prefixes(const Json& plan) {
   print_summary("to add", plan.at("added"));
   print_summary("to retire", plan.at("retired"));
   print_summary("left as they are for a ban", plan.at("put_off"));
-  fmt::print("Spare keys: {}\n", grouped(plan.at("room")));
+  tell("Spare keys: {}\n", grouped(plan.at("room")));
 }
 
 /// A change that has been judged as a whole, and that every running node could take.
@@ -116,21 +117,20 @@ class Change {
 
   void print() const {
     const std::uint64_t number = present_.id().number;
-    fmt::print("Compared with {}:\n",
-               number == 0 ? "the files that a node runs by" : fmt::format("revision {}", number));
+    tell("Compared with {}:\n", number == 0 ? "the files that a node runs by" : fmt::format("revision {}", number));
     print_difference(settings_.file, difference(shown_.cluster(), next_.cluster()));
     print_difference(settings_.rules_file, difference(shown_.rules(), next_.rules()));
     if (!present_.covers(Revision::revoking(next_.revoked()))) {
-      fmt::print("Every token or role that the cluster has had, and that these files lack, is revoked for good.\n");
+      tell("Every token or role that the cluster has had, and that these files lack, is revoked for good.\n");
     }
     for (const auto& [id, digest] : present_.parts().lost) {
-      fmt::print("Revision {} ({}) was made apart, and has lost. Only its revocations hold.\n", id.number, digest);
+      tell("Revision {} ({}) was made apart, and has lost. Only its revocations hold.\n", id.number, digest);
     }
     if (!prefixes_.empty()) {
       print_prefixes(plan_);
     }
     if (!restarts_.empty()) {
-      fmt::print("These nodes take some of it only when you restart them:{}\n", text_of(restarts_, settings_.cluster));
+      tell("These nodes take some of it only when you restart them:{}\n", text_of(restarts_, settings_.cluster));
     }
   }
 
@@ -155,7 +155,7 @@ class Change {
   /// Returns the exit status.
   [[nodiscard]] int commit() const {
     if (is_direct_) {
-      return spread(next_, 0, true);
+      return after_commit([this] { return spread(next_, 0, true); });
     }
     const HttpAnswer answer =
         send_change(settings_, followers_,
@@ -163,6 +163,12 @@ class Change {
     if (!answer.ok() && !answer.body.value("has_revision", false)) {
       return report_failure(answer);
     }
+    return after_commit([&] { return finish(answer); });
+  }
+
+ private:
+  /// For an answer which says that the witnesses have the revision.
+  [[nodiscard]] int finish(const HttpAnswer& answer) const {
     if (const Json taken_back = answer.body.value("taken_back", Json::object()); taken_back.value("count", 0) != 0) {
       print_summary("put back for a ban that came meanwhile", taken_back);
     }
@@ -175,7 +181,6 @@ class Change {
     return spread(saved, prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>(), true);
   }
 
- private:
   void plan(const Revision& draft) {
     const HttpAnswer answer =
         send_change(settings_, followers_, {.path = applying::kPlan, .body = call_body(draft, prefixes_)});
@@ -265,11 +270,11 @@ class Change {
     } else if (!missing.empty()) {
       problems["Not reached. Each catches up by itself."] = missing;
     }
-    fmt::print("Applied as revision {}, which {} of {} nodes have.{}\n", next_.id().number, all - missing.size(), all,
-               text_of(problems, settings_.cluster));
+    tell("Applied as revision {}, which {} of {} nodes have.{}\n", next_.id().number, all - missing.size(), all,
+         text_of(problems, settings_.cluster));
     for (const std::string& failure : {delivery.failure, removal_.failure(settings_, saved)}) {
       if (!failure.empty()) {
-        fmt::print(stderr, "tallycast: {}\n", failure);
+        warn("tallycast: {}\n", failure);
         is_in_force = false;
       }
     }

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "cli/output.hpp"
 #include "cli/running.hpp"
 #include "cli/stopped.hpp"
 #include "detector/api/backup_api.hpp"
@@ -154,9 +155,9 @@ Cut take_cut(const detector::Client& client, std::uint8_t shard, const Sources& 
         if (!from_register) {
           take_latest_copies(client, shard, sources, source, cut);
         }
-        fmt::print("Took {} from {}{}.{}\n", what, source.node.to_string(),
-                   from_register ? "" : ", with no orders, as two witnesses are not ready",
-                   takes_nameless ? " Some may belong to no prefix that it knows, as after `accept-loss`." : "");
+        tell("Took {} from {}{}.{}\n", what, source.node.to_string(),
+             from_register ? "" : ", with no orders, as two witnesses are not ready",
+             takes_nameless ? " Some may belong to no prefix that it knows, as after `accept-loss`." : "");
         return cut;
       } catch (const Error& error) {
         causes += fmt::format("; {}: {}", source.node.to_string(), error.what());
@@ -207,8 +208,8 @@ int backup(const std::filesystem::path& cluster_file, const std::filesystem::pat
   }
   write_backup(file, backup);
   const double age_s = static_cast<double>(unix_ms() - saved_ms(backup)) / 1000;
-  fmt::print("Wrote {}. It has all that was saved before {}{}.\n", file.string(), time_of(backup),
-             saved_ms(backup) == 0 ? "" : fmt::format(", {:.1f} s ago", age_s));
+  tell("Wrote {}. It has all that was saved before {}{}.\n", file.string(), time_of(backup),
+       saved_ms(backup) == 0 ? "" : fmt::format(", {:.1f} s ago", age_s));
   return 0;
 }
 

@@ -10,6 +10,7 @@
 #include "cli/clashes.hpp"
 #include "cli/delivery.hpp"
 #include "cli/followers.hpp"
+#include "cli/output.hpp"
 #include "cli/own_folders.hpp"
 #include "cli/region_plan.hpp"
 #include "cli/running.hpp"
@@ -101,11 +102,11 @@ Reloaded reload_nodes(const Settings& settings, detector::Loaded loaded, std::op
     std::vector<std::string> names;
     std::ranges::transform(objectors, std::back_inserter(names),
                            [&](auto node) { return node.in_full(settings.cluster); });
-    fmt::print(stderr, "{}: {}\n", fmt::join(names, ", "), text);
+    warn("{}: {}\n", fmt::join(names, ", "), text);
   }
   const std::size_t aggregators = settings.cluster.aggregators.size();
-  fmt::print("{} of {} replicas{} use these files.\n", done[Role::kReplica], asked[Role::kReplica],
-             aggregators == 0 ? "" : fmt::format(" and {} of {} aggregators", done[Role::kAggregator], aggregators));
+  tell("{} of {} replicas{} use these files.\n", done[Role::kReplica], asked[Role::kReplica],
+       aggregators == 0 ? "" : fmt::format(" and {} of {} aggregators", done[Role::kAggregator], aggregators));
   const auto has_others = [&](const detector::HttpAnswer& it) { return it.body.value("tokens", tokens) != tokens; };
   return {objections.empty(),
           std::ranges::any_of(answers, &detector::HttpAnswer::ok) && std::ranges::none_of(answers, has_others)};
@@ -128,7 +129,7 @@ bool revoke_unlisted(const Settings& settings, const RunningState& survey, bool 
   const RevisionDelivery delivery =
       RevisionDelivery::make(settings, survey, next, {.revokes = revokes, .vouches = vouches && have_nodes_dropped});
   if (!delivery.failure.empty()) {
-    fmt::print(stderr, "tallycast: {}\n", delivery.failure);
+    warn("tallycast: {}\n", delivery.failure);
   }
   return delivery.failure.empty();
 }
@@ -169,9 +170,9 @@ detector::Configuration fit_rules(const Settings& settings) {
       !detector::local_prefixes(cluster).empty() || !running_followers(settings).empty()) {
     throw Error(files.misfit);
   }
-  fmt::print(stderr,
-             "Warning: no node says which prefixes have been added, so the rules that name others than those "
-             "of the first list are not checked. Run this again while the cluster runs.\n");
+  warn(
+      "Warning: no node says which prefixes have been added, so the rules that name others than those "
+      "of the first list are not checked. Run this again while the cluster runs.\n");
   return files;
 }
 
@@ -184,14 +185,14 @@ int check(const std::filesystem::path& cluster) {
   refuse_clashes(settings);
   require_own_folders(settings.cluster);
   for (const std::string& warning : weak_places(settings.cluster)) {
-    fmt::print(stderr, "Warning: {}\n", warning);
+    warn("Warning: {}\n", warning);
   }
   if (!settings.detects()) {
-    fmt::print("The configuration is valid, for replicas that embed the library.\n");
+    tell("The configuration is valid, for replicas that embed the library.\n");
     return 0;
   }
   if (const auto advice = advice_on_meters(settings.cluster)) {
-    fmt::print(stderr, "Warning: {}\n", *advice);
+    warn("Warning: {}\n", *advice);
   }
   const detector::Configuration files = fit_rules(settings);
   const detector::PrefixTable& table = *files.table;
@@ -203,21 +204,21 @@ int check(const std::filesystem::path& cluster) {
                             [&](std::uint16_t id) { return runs_here(nodes.replicas[id]); })) {
       throw Error(fmt::format("{}: {}", rules.file.string(), trouble));
     }
-    fmt::print(stderr, "On this host {}. Run this check on each actor's host too.\n", trouble);
+    warn("On this host {}. Run this check on each actor's host too.\n", trouble);
   }
   const auto [bits, packets] = files.compiled.fallback.limit;
   const std::string limit = describe_rate({{"bits_per_s", bits}, {"packets_per_s", packets}});
-  fmt::print("The configuration is valid.\n{}",
-             cli::table("<<", {{"switches", grouped(nodes.switches.size())},
-                               {"leaves", grouped(nodes.leaves.size())},
-                               {"aggregators", grouped(nodes.aggregators.size())},
-                               {"replicas", grouped(detector::names_of(nodes, Role::kReplica).size())},
-                               {"inputs", grouped(settings.inputs.size())},
-                               {"prefixes", grouped(table.tracked_keys())},
-                               {"retired", grouped(table.retired_keys())},
-                               {"spare keys", grouped(table.room())},
-                               {"default limit", limit.empty() ? "none" : limit},
-                               {"groups", grouped(rules.policy.groups.size())}}));
+  tell("The configuration is valid.\n{}",
+       cli::table("<<", {{"switches", grouped(nodes.switches.size())},
+                         {"leaves", grouped(nodes.leaves.size())},
+                         {"aggregators", grouped(nodes.aggregators.size())},
+                         {"replicas", grouped(detector::names_of(nodes, Role::kReplica).size())},
+                         {"inputs", grouped(settings.inputs.size())},
+                         {"prefixes", grouped(table.tracked_keys())},
+                         {"retired", grouped(table.retired_keys())},
+                         {"spare keys", grouped(table.room())},
+                         {"default limit", limit.empty() ? "none" : limit},
+                         {"groups", grouped(rules.policy.groups.size())}}));
   return 0;
 }
 
@@ -276,15 +277,16 @@ int change_prefixes(const std::filesystem::path& cluster, detector::PrefixChange
   if (!answer.ok()) {
     return report_failure(answer);
   }
-  fmt::print("Changes recorded: {}\nSpare keys: {}\n", grouped(answer.body.value("changed", 0U)),
-             grouped(answer.body.value("room", 0U)));
-  const std::size_t all = detector::followers_of(settings.cluster).size();
-  const std::size_t done =
-      running.size() - await_followers(settings, running, answer.body.value("prefix_changes", 0U)).size();
-  fmt::print("{} of {} replicas{} use them.{}\n", done, all,
-             settings.cluster.aggregators.empty() ? "" : " and aggregators",
-             done == all ? "" : " The others will when they reach the witnesses.");
-  return 0;
+  return after_commit([&] {
+    tell("Changes recorded: {}\nSpare keys: {}\n", grouped(answer.body.value("changed", 0U)),
+         grouped(answer.body.value("room", 0U)));
+    const std::size_t all = detector::followers_of(settings.cluster).size();
+    const std::size_t done =
+        running.size() - await_followers(settings, running, answer.body.value("prefix_changes", 0U)).size();
+    tell("{} of {} replicas{} use them.{}\n", done, all, settings.cluster.aggregators.empty() ? "" : " and aggregators",
+         done == all ? "" : " The others will when they reach the witnesses.");
+    return 0;
+  });
 }
 
 }  // namespace tallycast::cli

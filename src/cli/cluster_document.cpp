@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "cli/output.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
@@ -38,7 +39,7 @@ void ClusterDocument::set_variable(const VariableSpec& variable) {
   const std::string name = storable(variable.name);
   const std::string schema = storable(variable.schema);
   if (name != variable.name || schema != variable.schema) {
-    fmt::print("A variable's name or schema is not in UTF-8. They become '{}' and '{}'.\n", name, schema);
+    tell("A variable's name or schema is not in UTF-8. They become '{}' and '{}'.\n", name, schema);
   }
   toml::array& variables = *root_["variable"].as_array();
   auto place = variables.cbegin();

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/cluster_document.hpp"
+#include "cli/output.hpp"
 #include "detector/bans/order_store.hpp"
 #include "detector/prefix_map/prefix_map.hpp"
 #include "process/ports.hpp"
@@ -227,7 +228,7 @@ WitnessStanding open_alone(const Cluster& cluster, std::uint16_t witness) {
   try {
     return standing_of(Node(local, Role::kWitness, witness));
   } catch (const Error& refusal) {
-    fmt::print("The folder of witness {} counts as lost: {}.\n", witness, refusal.what());
+    tell("The folder of witness {} counts as lost: {}.\n", witness, refusal.what());
     return {.is_lost = true};
   }
 }

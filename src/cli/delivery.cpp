@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cli/output.hpp"
 #include "runtime/config/host_port.hpp"
 #include "runtime/net/port_probe.hpp"
 
@@ -51,7 +52,7 @@ bool save(const detector::Client& client, std::vector<NodeName> nodes, const Rev
 void note(const Settings& files, const Revision& revision, const std::set<std::string>& owed) try {
   detector::FolderNote{revision, owed}.write(files);
 } catch (const Error& error) {
-  fmt::print(stderr, "Warning: the next `apply` from this folder may need --overwrite: {}\n", error.what());
+  warn("Warning: the next `apply` from this folder may need --overwrite: {}\n", error.what());
 }
 
 }  // namespace

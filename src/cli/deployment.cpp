@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "cli/output.hpp"
 #include "detector/api/prefix_api.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/policy/config.hpp"
@@ -69,7 +70,7 @@ void write_rules(const DeploymentOptions& options) {
   }
   replace_file(file, text);
   if (replaces) {
-    fmt::print(stderr, "The options replace the earlier rules, which are now in {}\n", old);
+    warn("The options replace the earlier rules, which are now in {}\n", old);
   }
 }
 
@@ -97,7 +98,7 @@ std::filesystem::path path_in(Section& section, std::string_view key) {
 
 void warn_of_meters(const Cluster& cluster) {
   if (const std::optional<std::string> advice = advice_on_meters(cluster)) {
-    fmt::print(stderr, "Warning: {}\n", *advice);
+    warn("Warning: {}\n", *advice);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "cli/output.hpp"
 #include "cli/text_output.hpp"
 
 namespace tallycast::cli {
@@ -78,17 +79,17 @@ std::vector<std::string> difference(std::string_view before, std::string_view af
 
 void print_difference(const std::filesystem::path& file, const std::vector<std::string>& lines) {
   constexpr std::size_t kMostLines = 100;
-  fmt::print("{}:{}\n", file.filename().string(), lines.empty() ? " no change" : "");
+  tell("{}:{}\n", file.filename().string(), lines.empty() ? " no change" : "");
   std::size_t shown = 0;
   for (const std::string_view line : lines) {
     if (const std::string_view key = line.substr(2);
         shown < kMostLines || key.starts_with("token[") || key.starts_with("service.") || key.starts_with("witness[")) {
-      fmt::print("  {}\n", line);
+      tell("  {}\n", line);
       ++shown;
     }
   }
   if (shown < lines.size()) {
-    fmt::print("  and {} more\n", grouped(lines.size() - shown));
+    tell("  and {} more\n", grouped(lines.size() - shown));
   }
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cli/drafted_routers.hpp"
+#include "cli/output.hpp"
 #include "cli/running.hpp"
 #include "detector/api/survey_api.hpp"
 #include "detector/http/http_client.hpp"
@@ -88,7 +89,7 @@ int draft_exporters(const std::filesystem::path& cluster, const DraftOptions& op
   if (std::ranges::none_of(begun, &HttpAnswer::ok)) {
     throw Error(fmt::format("{} cannot listen: {}", replicas.front().in_full(settings.cluster), begun.front().error()));
   }
-  fmt::print(stderr, "Listening for {} s.\n", options.seconds);
+  warn("Listening for {} s.\n", options.seconds);
   std::this_thread::sleep_for(std::chrono::seconds(options.seconds));
   const auto found =
       client.ask_all(replicas, {.path = std::string(detector::kSurveyPath), .timeout = kSurveyCallLimit});
@@ -100,21 +101,20 @@ int draft_exporters(const std::filesystem::path& cluster, const DraftOptions& op
     const HttpAnswer& answer = begun[nth].ok() ? found[nth] : begun[nth];
     if (!answer.ok() || answer.body.at("crowded").get<bool>()) {
       is_whole = false;
-      fmt::print(
-          stderr, "The draft may lack routers of {}: {}.\n", replicas[nth].in_full(settings.cluster),
+      warn(
+          "The draft may lack routers of {}: {}.\n", replicas[nth].in_full(settings.cluster),
           answer.ok() ? fmt::format("it hears over {} senders", detector::RouterSurvey::kMostSenders) : answer.error());
     }
     add_hearings(answer, statuses[nth], replicas[nth], settings, options, hearings);
   }
   if (std::ranges::none_of(hearings, [](const HeardSender& one) { return one.declared.empty(); })) {
     const bool has_declared = !hearings.empty();
-    fmt::print(stderr, "{}\n",
-               has_declared ? "Every router that was heard is declared. With --all, those are drafted too."
-                            : "No router was heard. Check their collector address and the firewall, or listen for "
-                              "longer with --seconds.");
+    warn("{}\n", has_declared ? "Every router that was heard is declared. With --all, those are drafted too."
+                              : "No router was heard. Check their collector address and the firewall, or listen for "
+                                "longer with --seconds.");
     return has_declared && is_whole ? 0 : 1;
   }
-  fmt::print("{}", draft_of(hearings));
+  tell("{}", draft_of(hearings));
   return is_whole ? 0 : 1;
 }
 

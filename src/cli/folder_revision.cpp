@@ -8,6 +8,7 @@
 
 #include "cli/cluster_document.hpp"
 #include "cli/difference.hpp"
+#include "cli/output.hpp"
 #include "detector/revisions/copies.hpp"
 #include "runtime/config/cluster_file.hpp"
 
@@ -93,8 +94,7 @@ bool replace_if_older(const fs::path& file, const std::string& own, const std::s
   replace_file(kept, own);
   copy_access(file, kept);
   replace_file(weakly_canonical(file), text);
-  fmt::print(stderr, "{} was older than revision {}, and now follows it. The old file is {}.\n", file.string(), number,
-             kept);
+  warn("{} was older than revision {}, and now follows it. The old file is {}.\n", file.string(), number, kept);
   return true;
 }
 
@@ -128,7 +128,7 @@ Revision stored_revision(const Cluster& cluster, std::span<const fs::path> folde
     try {
       latest = latest.merged(detector::kept_in(folder, cluster).revision);
     } catch (const Error& error) {
-      fmt::print(stderr, "Warning: {}\n", error.what());
+      warn("Warning: {}\n", error.what());
     }
   }
   return latest;

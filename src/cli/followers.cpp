@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cli/output.hpp"
 #include "detector/api/prefix_api.hpp"
 #include "detector/config/distance.hpp"
 
@@ -19,8 +20,6 @@ constexpr auto kInTouch = std::chrono::seconds(1);
 constexpr int kTripsInChange = 100;
 /// Prefixes are saved and fetched a piece at a time.
 constexpr std::size_t kBytesInTrip = 8192;
-/// The exit status when a change may or may not have been made.
-constexpr int kOutcomeUnknown = 3;
 
 }  // namespace
 
@@ -92,8 +91,7 @@ int report_failure(const detector::HttpAnswer& answer) {
   if (!answer.is_lost) {
     throw Error(fmt::format("nothing was changed, because {}", answer.error()));
   }
-  fmt::print(stderr, "tallycast: some or all of the changes may have been made, so run this again: {}\n",
-             answer.error());
+  warn("tallycast: some or all of the changes may have been made, so run this again: {}\n", answer.error());
   return kOutcomeUnknown;
 }
 

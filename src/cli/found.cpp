@@ -7,6 +7,7 @@
 
 #include "cli/delivery.hpp"
 #include "cli/folder_revision.hpp"
+#include "cli/output.hpp"
 #include "cli/running.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/http/http_client.hpp"
@@ -117,10 +118,9 @@ void apply_first_revision(const detector::Settings& files) try {
   const RunningState survey = RunningState::of(files);
   const detector::Revision first(revision_from(files, survey.revision));
   RevisionDelivery::make(files, survey, first, {});
-  fmt::print("Its files are revision {}. From now on, change them with `tallycast apply`.\n", first.id().number);
+  tell("Its files are revision {}. From now on, change them with `tallycast apply`.\n", first.id().number);
 } catch (const Error& error) {
-  fmt::print(stderr, "Warning: each node runs by its own host's files until you run `tallycast apply`: {}\n",
-             error.what());
+  warn("Warning: each node runs by its own host's files until you run `tallycast apply`: {}\n", error.what());
 }
 
 struct Acceptance {
@@ -144,12 +144,12 @@ void accept_in(const detector::Settings& settings, std::size_t shard, bool may_g
   };
   const std::string name = settings.cluster.shards > 1 ? fmt::format("Shard {}", shard) : "The cluster";
   if (says("folders", true) || says("updates", true)) {
-    fmt::print("{} gives up {}.\n", name,
-               says("folders", true) ? "all its totals, and counts from zero"
-                                     : "the saved updates that no witness or running node has");
+    tell("{} gives up {}.\n", name,
+         says("folders", true) ? "all its totals, and counts from zero"
+                               : "the saved updates that no witness or running node has");
     outcome.is_taken = outcome.gives_up = true;
   } else if (says("replicas", true)) {
-    fmt::print("{} goes on without the replicas that do not answer, and gives nothing up.\n", name);
+    tell("{} goes on without the replicas that do not answer, and gives nothing up.\n", name);
     outcome.is_taken = true;
   } else if (!may_give_up && (says("folders", false) || says("updates", false))) {
     outcome.failures += fmt::format(
@@ -169,7 +169,7 @@ int found(const std::filesystem::path& cluster) {
   const Folder lock(absolute(cluster).parent_path());
   const auto settings = detector::Settings::load(cluster);
   if (!settings.cluster.identity.empty()) {
-    fmt::print(
+    tell(
         "This cluster is founded already, so nothing was changed. If its witnesses wait, `tallycast status` says what "
         "to do.\n");
     return 0;
@@ -178,18 +178,18 @@ int found(const std::filesystem::path& cluster) {
   const auto [identity, is_new] = prepare_all(settings, witnesses);
   write_identity(cluster, identity);
   if (!is_new) {
-    fmt::print(
+    tell(
         "This cluster was founded before, so no history was begun. {} lacked the identity, and now has it. Copy it to "
         "any witness that asks for it in `tallycast status`.\n",
         cluster.string());
     return 0;
   }
-  fmt::print("The cluster is founded, and {} now has its identity.\n", cluster.string());
+  tell("The cluster is founded, and {} now has its identity.\n", cluster.string());
   if (settings.detects()) {
     apply_first_revision(detector::Settings::load(cluster));
   }
   if (!std::ranges::all_of(witnesses.insist({.path = "/readyz"}, kTimeToBegin), &HttpAnswer::ok)) {
-    fmt::print("Copy that file to the witnesses' hosts. They begin when they see it, and no other node needs it.\n");
+    tell("Copy that file to the witnesses' hosts. They begin when they see it, and no other node needs it.\n");
   }
   return 0;
 }
@@ -214,7 +214,7 @@ int accept_loss(const std::filesystem::path& cluster, const NamedShards& shards)
                             outcome.failures));
   }
   if (outcome.gives_up) {
-    fmt::print(
+    tell(
         "The witnesses go on once they have fetched all that running nodes hold. If that breaks off, they wait again.\n"
         "Restart nothing yet: a running replica may hold the only copy of saved updates. Once saving has "
         "resumed, `tallycast status` names any that must restart.\n");

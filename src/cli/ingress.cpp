@@ -10,6 +10,7 @@
 
 #include "cli/cluster_edit.hpp"
 #include "cli/folder_revision.hpp"
+#include "cli/output.hpp"
 #include "cli/running.hpp"
 #include "detector/config/rules_file.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -106,10 +107,10 @@ NodeName add_ingress(const std::filesystem::path& file, const std::string& name,
   std::vector<NodeSpec> replicas = cluster.replicas;
   replicas.push_back(node);
   commit(edit, text, replicas);
-  fmt::print("{} is replica {}, at {}. {}\n", name, added.id, node.address,
-             edit.settings().detects() ? fmt::format("Start it there with:\n  tallycast replica --cluster {} --id {}",
-                                                     file.string(), added.id)
-                                       : "Start your program there with that id.");
+  tell("{} is replica {}, at {}. {}\n", name, added.id, node.address,
+       edit.settings().detects()
+           ? fmt::format("Start it there with:\n  tallycast replica --cluster {} --id {}", file.string(), added.id)
+           : "Start your program there with that id.");
   return added;
 }
 
@@ -130,13 +131,13 @@ NodeName retire_ingress(const std::filesystem::path& file, const std::string& re
     replicas[node.id].retired = true;
     commit(edit, with_line(edit.text(), node.id, "retired = true"), replicas);
   }
-  fmt::print("{} is retired. {}, and its counts stay in the totals.\n", node.in_full(cluster),
-             edit.settings().detects() ? "It stops when it reloads" : "Stop its program");
+  tell("{} is retired. {}, and its counts stay in the totals.\n", node.in_full(cluster),
+       edit.settings().detects() ? "It stops when it reloads" : "Stop its program");
   for (const detector::InputSpec& input : edit.settings().inputs) {
     const auto is_gone = [&](std::uint32_t id) { return id == node.id || cluster.replicas[id].retired; };
     if (input.pcap.empty() && std::ranges::all_of(input.replicas, is_gone)) {
-      fmt::print("Nobody is left to read the input {}. Give it another replica, or remove its [[input]].\n",
-                 input.listener ? input.listener->listen : input.interface);
+      tell("Nobody is left to read the input {}. Give it another replica, or remove its [[input]].\n",
+           input.listener ? input.listener->listen : input.interface);
     }
   }
   return node;

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "cli/output.hpp"
 #include "cli/region_plan.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/http/certificates.hpp"
@@ -32,25 +33,24 @@ std::string name_for(const std::string& text, const std::vector<NodeSpec>& earli
 }
 
 void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) {
-  fmt::print("Wrote {}. Copy the folder to each host, without api-token and keeping cluster.key private, then run:\n",
-             (dir / kClusterFileName).string());
+  tell("Wrote {}. Copy the folder to each host, without api-token and keeping cluster.key private, then run:\n",
+       (dir / kClusterFileName).string());
   std::set<std::pair<std::size_t, std::string>> witness_hosts;
   for (const detector::NodeName name : detector::names_of(cluster)) {
     const std::string& address = name.in(cluster).address;
-    fmt::print("  {:<22} tallycast {} --cluster {} --id {}\n", address, name_of(name.role), kClusterFileName, name.id);
+    tell("  {:<22} tallycast {} --cluster {} --id {}\n", address, name_of(name.role), kClusterFileName, name.id);
     if (name.role == Role::kWitness) {
       witness_hosts.emplace(name.id / kWitnesses, HostPort::parse(address).host);
     }
   }
   if (cluster.identity.empty()) {
-    fmt::print("Then run here, to begin the cluster: tallycast found --cluster {}\n",
-               (dir / kClusterFileName).string());
+    tell("Then run here, to begin the cluster: tallycast found --cluster {}\n", (dir / kClusterFileName).string());
   }
   if (witness_hosts.size() < cluster.witnesses.size()) {
-    fmt::print("Warning: witnesses share a host, so losing that host can lose saved totals.\n");
+    tell("Warning: witnesses share a host, so losing that host can lose saved totals.\n");
   }
   for (const std::string& warning : weak_places(cluster)) {
-    fmt::print("Warning: {}\n", warning);
+    tell("Warning: {}\n", warning);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/deployment.hpp"
+#include "cli/output.hpp"
 #include "detector/api/join_api.hpp"
 #include "detector/reports/agreement.hpp"
 #include "detector/revisions/calls.hpp"
@@ -137,7 +138,7 @@ int join(const JoinOptions& options) {
   detector::FolderNote{revision}.write({.file = file, .cluster = cluster});
   // Last, so that a command that is cut short can be run again.
   replace_file(file, revision.cluster());
-  fmt::print("Wrote {} and the files beside it, as of revision {}.\n", file.string(), revision.id().number);
+  tell("Wrote {} and the files beside it, as of revision {}.\n", file.string(), revision.id().number);
   return 0;
 }
 

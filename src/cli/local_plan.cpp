@@ -12,6 +12,7 @@
 
 #include "cli/difference.hpp"
 #include "cli/folder_revision.hpp"
+#include "cli/output.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/inputs/source.hpp"
@@ -130,7 +131,7 @@ void note_revision(const detector::Settings& files, const detector::Revision& la
   if (last.is_applied() && !(difference(last.cluster(), files.host.cluster).empty() &&
                              difference(last.rules(), files.host.rules.value_or("")).empty())) {
     note.revision = detector::Revision(revision_from(files, last));
-    fmt::print(stderr, "These files become revision {}.\n", note.revision.id().number);
+    warn("These files become revision {}.\n", note.revision.id().number);
   }
   if (!note.revision.bytes().empty()) {
     note.write(files);

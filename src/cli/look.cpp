@@ -11,6 +11,7 @@
 
 #include "cli/attack_text.hpp"
 #include "cli/exporters.hpp"
+#include "cli/output.hpp"
 #include "cli/region_text.hpp"
 #include "cli/running.hpp"
 #include "cli/text_output.hpp"
@@ -471,11 +472,12 @@ int top(const LookOptions& options, unsigned count, bool once) {
     return viewer.show(viewer.ask(call), render_top);
   }
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
-  for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+  for (; std::cout; std::this_thread::sleep_for(std::chrono::seconds(1))) {
     const HttpAnswer answer = viewer.ask(call);
     std::cout << kClearScreen << (answer.ok() ? render_top(answer.body, viewer.cluster()) : answer.error() + "\n")
               << std::flush;
   }
+  return kFailure;
 }
 
 }  // namespace tallycast::cli

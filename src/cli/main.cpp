@@ -20,6 +20,7 @@
 #include "cli/join.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
+#include "cli/output.hpp"
 #include "cli/renumber.hpp"
 #include "cli/reshard.hpp"
 #include "cli/restore.hpp"
@@ -36,9 +37,6 @@
 
 namespace tallycast::cli {
 namespace {
-
-constexpr int kFailure = 1;
-constexpr int kUsageError = 2;
 
 /// CLI::Range lets "nan" through, and its message pads numbers with zeros.
 CLI::Validator between(double least, double most) {
@@ -562,7 +560,7 @@ class CommandLine {
 }  // namespace tallycast::cli
 
 int main(int argc, char** argv) {
-  try {
+  return tallycast::cli::run_command([=] {
     if (argc > 1 && std::string_view(argv[1]) == "bench") {
       return tallycast::bench::main(argc - 2, argv + 2);
     }
@@ -570,8 +568,5 @@ int main(int argc, char** argv) {
     constexpr int kMostArenas = 4;
     ::mallopt(M_ARENA_MAX, kMostArenas);  // NOLINT(concurrency-mt-unsafe): no other thread has started.
     return tallycast::cli::CommandLine().run(argc, argv);
-  } catch (const std::exception& error) {
-    std::cerr << "tallycast: " << error.what() << '\n';
-    return tallycast::cli::kFailure;
-  }
+  });
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/folder_revision.hpp"
+#include "cli/output.hpp"
 #include "detector/config/cell_log.hpp"
 #include "detector/config/places.hpp"
 #include "detector/config/rules_file.hpp"
@@ -54,8 +55,8 @@ std::vector<NodeName> moved_nodes(const Cluster& applied, const Cluster& listed)
     std::vector<NodeName> running = running_in(listed);
     for (const NodeName node : moved) {
       if (std::ranges::count(running, node) == 0) {
-        fmt::print("{} does not run at {}, so the applied address {} stays. `tallycast apply` moves it.\n",
-                   node.to_string(), node.in(listed).address, node.in(applied).address);
+        tell("{} does not run at {}, so the applied address {} stays. `tallycast apply` moves it.\n", node.to_string(),
+             node.in(listed).address, node.in(applied).address);
       }
     }
     return running;
@@ -86,7 +87,7 @@ Revision moved_revision(const Revision& known, const Cluster& applied, const Clu
   }
   for (const NodeName node : moved) {
     places[node] = NodePlace::of(node.in(listed));
-    fmt::print("{} moves from {} to {}.\n", node.to_string(), node.in(applied).address, node.in(listed).address);
+    tell("{} moves from {} to {}.\n", node.to_string(), node.in(applied).address, node.in(listed).address);
   }
   Revision::Parts next = known.moving(std::move(places), unix_s);
   if (std::ranges::equal(moved, detector::names_of(applied))) {
@@ -121,7 +122,7 @@ Settlement settle_revision(const Settings& files, Backup& backup) {
                             &NodeSpec::address)) {
       settled = moved_revision(settled, applied, files.cluster, moved, now / 1s);
     }
-    fmt::print("The cluster will run by revision {}.\n", settled.id().number);
+    tell("The cluster will run by revision {}.\n", settled.id().number);
   }
   if (cell != nullptr) {
     cell->value.assign(settled.bytes().begin(), settled.bytes().end());
@@ -139,7 +140,7 @@ void note_settlement(const Settings& files, const Settlement& settled) try {
     note.write(files);
   }
 } catch (const Error& error) {
-  fmt::print(stderr, "Warning: the restored revision is not noted in this folder: {}\n", error.what());
+  warn("Warning: the restored revision is not noted in this folder: {}\n", error.what());
 }
 
 }  // namespace tallycast::cli

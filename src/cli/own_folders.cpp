@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "cli/output.hpp"
 #include "protocol/exact/shards/shard_map.hpp"
 #include "protocol/exact/witness/folder_reader.hpp"
 #include "runtime/disk/folder.hpp"
@@ -16,8 +17,7 @@ namespace {
 /// Nothing for a folder that is new, elsewhere or damaged, since a witness starts on all of those.
 std::optional<Format> format_of(const std::filesystem::path& folder) {
   if (!std::ifstream(folder / "checkpoint") && errno == EACCES) {
-    fmt::print(stderr, "Warning: this user may not read {}, so the variables are not compared with it.\n",
-               folder.string());
+    warn("Warning: this user may not read {}, so the variables are not compared with it.\n", folder.string());
   }
   return format_of_checkpoint(folder);
 }

@@ -11,6 +11,7 @@
 #include "cli/folder_copies.hpp"
 #include "cli/folder_revision.hpp"
 #include "cli/gathered.hpp"
+#include "cli/output.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/prefixes/prefix_table.hpp"
@@ -311,13 +312,13 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
   home_.sync();
   fs::rename(draft(), file_);
   home_.sync();
-  fmt::print("{} The old folders are untouched, and their cluster file is {}.\n", summary, kept);
+  tell("{} The old folders are untouched, and their cluster file is {}.\n", summary, kept);
   if (!options_.folders.empty()) {
-    fmt::print("Copy {}{} to every host, and each new folder to its witness, before you start any node:\n",
-               file_.string(), new_files.empty() ? "" : " and " + new_files);
+    tell("Copy {}{} to every host, and each new folder to its witness, before you start any node:\n", file_.string(),
+         new_files.empty() ? "" : " and " + new_files);
     for (const NodeSpec& witness : next_.witnesses) {
-      fmt::print("  {} to {}:{}\n", folder_of(witness).string(), HostPort::parse(witness.address).host,
-                 witness.data_dir.string());
+      tell("  {} to {}:{}\n", folder_of(witness).string(), HostPort::parse(witness.address).host,
+           witness.data_dir.string());
     }
   }
 }

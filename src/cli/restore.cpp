@@ -10,6 +10,7 @@
 #include "cli/folder_copies.hpp"
 #include "cli/folder_revision.hpp"
 #include "cli/moved_nodes.hpp"
+#include "cli/output.hpp"
 #include "cli/stopped.hpp"
 #include "detector/api/backup_api.hpp"
 #include "detector/http/http_client.hpp"
@@ -138,21 +139,20 @@ class Restore {
     }
     // These go last, or they could join the old history again.
     const std::vector<NodeName> silent = move_over(others_, kCopyPatience / 4);
-    fmt::print(
+    tell(
         "Restored what was saved before {}. Each witness keeps its old files, if it had any, in a folder "
         "before-restore-N.\n",
         time_of(backup_));
     if (shards_.size() < cluster_->shards) {
-      fmt::print(
-          "Only shard {} went back. The others keep all that they have saved, unless you name them with --shard.\n",
-          fmt::join(shards_, " and shard "));
+      tell("Only shard {} went back. The others keep all that they have saved, unless you name them with --shard.\n",
+           fmt::join(shards_, " and shard "));
     }
     if (!stopped_.empty()) {
-      fmt::print("Now start {}.\n", all_of(stopped_));
+      tell("Now start {}.\n", all_of(stopped_));
     }
     if (!silent.empty()) {
-      fmt::print("No answer came from {}. Restart any of those that runs, or the witnesses will refuse it.\n",
-                 all_of(silent));
+      tell("No answer came from {}. Restart any of those that runs, or the witnesses will refuse it.\n",
+           all_of(silent));
     }
   }
 
@@ -289,8 +289,8 @@ class Restore {
           file = home / fmt::format("{}{}.backup", kBeforeRestore, number);
         }
         write_backup(file, other);
-        fmt::print("The running nodes had other totals than the backup, as saved before {}. They are kept in {}.\n",
-                   time_of(other), file.string());
+        tell("The running nodes had other totals than the backup, as saved before {}. They are kept in {}.\n",
+             time_of(other), file.string());
       }
     }
   }

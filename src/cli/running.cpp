@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "cli/output.hpp"
 #include "detector/config/distance.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/revisions/calls.hpp"
@@ -80,8 +81,7 @@ detector::Settings running_settings(const detector::Settings& files, Lenders len
   running.token = files.token;
   return running;
 } catch (const Error& error) {
-  fmt::print(stderr, "Warning: this goes by {}, since the applied revision does not fit it: {}\n", files.file.string(),
-             error.what());
+  warn("Warning: this goes by {}, since the applied revision does not fit it: {}\n", files.file.string(), error.what());
   return files;
 }
 

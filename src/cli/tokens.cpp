@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "cli/cluster_edit.hpp"
+#include "cli/output.hpp"
 #include "detector/http/certificates.hpp"
 
 namespace tallycast::cli {
@@ -38,11 +39,14 @@ int add_token(const std::filesystem::path& file, const detector::Caller& caller)
   const ClusterEdit edit(file);
   const std::string token = to_hex(make_cluster_key());
   const TokenSpec spec = TokenSpec::of(caller, token);
-  edit.commit(edit.text() + spec.text(),
-              [&](const Settings& next) { return std::ranges::count(next.tokens, spec) == 1; });
-  fmt::print("{}\n", token);
-  fmt::print(stderr, "Only its hash is kept, so it cannot be shown again. It works once you run `tallycast {}`.\n",
-             next_command(edit.settings()));
+  edit.commit(edit.text() + spec.text(), [&](const Settings& next) {
+    const bool is_listed = std::ranges::count(next.tokens, spec) == 1;
+    // Before the file changes, since it cannot be shown later.
+    tell("{}", is_listed ? token + "\n" : "");
+    return is_output_whole() ? is_listed : throw Error("no token was added, because it could not be printed");
+  });
+  warn("Only its hash is kept, so it cannot be shown again. It works once you run `tallycast {}`.\n",
+       next_command(edit.settings()));
   return 0;
 }
 
@@ -58,12 +62,12 @@ int remove_token(const std::filesystem::path& file, const std::string& name) {
       fmt::format("{}{}{}\n", rest, rest.ends_with('\n') ? "" : "\n", detector::removal_note(*found));
   left.erase(found);
   edit.commit(text, [&](const Settings& next) { return next.tokens == left; });
-  fmt::print("The token {} stops working once you run `tallycast {}`.\n", name, next_command(edit.settings()));
+  tell("The token {} stops working once you run `tallycast {}`.\n", name, next_command(edit.settings()));
   return 0;
 }
 
 int print_authority(const std::filesystem::path& file) {
-  fmt::print("{}", detector::authorities_of(load_cluster(file)));
+  tell("{}", detector::authorities_of(load_cluster(file)));
   return 0;
 }
 

@@ -1,6 +1,8 @@
 #include "runtime/disk/backup.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -77,7 +79,18 @@ void write_backup(const fs::path& file, const Backup& backup) {
   Buffer bytes(kMagic.begin(), kMagic.end());
   Writer{bytes}(kBackupVersion, backup);
   Writer{bytes}(sha256(bytes));
-  write_private(file, bytes);
+  // Only one of two rivals can take the name, so the file is written under another.
+  const fs::path draft = fmt::format("{}.{}.draft", file.string(), ::getpid());
+  write_private(draft, bytes);
+  int cause = ::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) == 0 ? 0 : errno;
+  // NFS knows no such renaming, and other file systems know no links.
+  if (cause == EINVAL) {
+    cause = ::link(draft.c_str(), file.c_str()) == 0 ? 0 : errno;
+  }
+  ::unlink(draft.c_str());
+  if (cause != 0) {
+    throw Error(fmt::format("cannot write {}: {}", file.string(), std::generic_category().message(cause)));
+  }
   sync_ancestors(file);
 }
 
