@@ -58,11 +58,18 @@ std::string piece_name(std::string_view log, const Head& head, std::size_t place
                                  : fmt::format("{}/{}", log, place);
 }
 
+auto fetch_from(std::map<std::string, Cell> by_name) {
+  return [by_name = std::move(by_name)](std::span<const std::string> names) mutable {
+    std::vector<Cell> cells;
+    std::ranges::transform(names, std::back_inserter(cells), [&](const std::string& name) { return by_name[name]; });
+    return cells;
+  };
+}
+
 }  // namespace
 
 CellLog::CellLog(const Cells& cells) : name_(cells.empty() ? throw Error("a log has no head") : cells.back().first) {
-  std::map<std::string, Cell> by_name(cells.begin(), cells.end());
-  become(cells.back().second, [&](const std::string& name) { return by_name[name]; });
+  become(cells.back().second, fetch_from({cells.begin(), cells.end()}));
 }
 
 Buffer CellLog::bytes() const {
@@ -84,21 +91,26 @@ CellLog::Cells CellLog::cells() const {
 
 bool CellLog::become(Cell head, const Fetch& fetch) {
   std::vector<Piece> pieces;
+  std::vector<std::string> lacking;
   const Head parsed = head_in(head, name_);
   for (const PieceId& id : parsed.pieces) {
-    const std::string name = piece_name(name_, parsed, pieces.size());
-    if (pieces.size() < pieces_.size() && pieces_[pieces.size()].id == id) {
-      pieces.push_back({name, id, pieces_[pieces.size()].value});
+    const std::size_t place = pieces.size();
+    const bool is_held = place < pieces_.size() && pieces_[place].id == id;
+    pieces.push_back({piece_name(name_, parsed, place), id, is_held ? pieces_[place].value : nullptr});
+    lacking.insert(lacking.end(), is_held ? 0 : 1, pieces.back().name);
+  }
+  std::optional<std::vector<Cell>> cells = fetch(lacking);
+  if (!cells) {
+    return false;
+  }
+  for (auto cell = cells->begin(); Piece & piece : pieces) {
+    if (piece.value) {
       continue;
     }
-    std::optional<Cell> cell = fetch(name);
-    if (!cell) {
-      return false;
-    }
-    if (id_of(bytes_of(cell->value)) != id) {
+    if (id_of(bytes_of(cell->value)) != piece.id) {
       throw Error(fmt::format("a part of the record \"{}\" is missing or damaged", name_));
     }
-    pieces.push_back({name, id, std::make_shared<const std::string>(std::move(cell->value))});
+    piece.value = std::make_shared<const std::string>(std::move(cell++->value));
   }
   head_ = std::move(head);
   pieces_ = std::move(pieces);
@@ -107,7 +119,7 @@ bool CellLog::become(Cell head, const Fetch& fetch) {
 
 bool CellLog::refresh(ControlRegister& from, Duration limit) {
   const std::optional<Cell> head = from.read(name_, head_, limit);
-  return head && (head == head_ || become(*head, [&](const std::string& name) { return from.read(name, {}, limit); }));
+  return head && (head == head_ || become(*head, [&](auto names) { return from.read_all(names, limit); }));
 }
 
 // Two long writers would otherwise cut each other short for ever.
@@ -138,6 +150,11 @@ Swap CellLog::write_piece(ControlRegister& to, const Cell& claim, const std::str
   return {};
 }
 
+std::uint64_t CellLog::version_after(std::size_t more) const {
+  const bool needs_claim = head_in(head_, name_).tail.size() + more > kMostTailBytes;
+  return head_.version + (needs_claim ? 2 : 1);
+}
+
 Swap::Outcome CellLog::append(ControlRegister& to, Bytes more, Duration limit) {
   Head head = head_in(head_, name_);
   Buffer unsealed = std::exchange(head.tail, {});
@@ -164,7 +181,7 @@ Swap::Outcome CellLog::append(ControlRegister& to, Bytes more, Duration limit) {
   head.claimed = 0;
   Swap swap = to.swap(name_, base.cell, text_of(serialize(head)), limit);
   if (swap.outcome == Swap::Outcome::kDone) {
-    become(std::move(swap.cell), [&](const std::string& name) { return written[name]; });
+    become(std::move(swap.cell), fetch_from(std::move(written)));
   }
   return swap.outcome;
 }

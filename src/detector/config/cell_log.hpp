@@ -37,6 +37,8 @@ class CellLog {
   [[nodiscard]] bool refresh(ControlRegister& from, Duration limit);
   /// Has the next refresh fetch the head whatever its version. Versions recur if folders are put back by hand.
   void forget_head() { head_ = {}; }
+  /// The version that appending so many bytes would give the head.
+  [[nodiscard]] std::uint64_t version_after(std::size_t more) const;
   /// Changes this copy only if the outcome is kDone. Throws Error if the register is full.
   [[nodiscard]] Swap::Outcome append(ControlRegister& to, Bytes more, Duration limit);
 
@@ -46,7 +48,7 @@ class CellLog {
     PieceId id;
     std::shared_ptr<const std::string> value;
   };
-  using Fetch = std::function<std::optional<Cell>(const std::string& name)>;
+  using Fetch = std::function<std::optional<std::vector<Cell>>(std::span<const std::string> names)>;
 
   bool become(Cell head, const Fetch& fetch);
   Swap claim(ControlRegister& to, std::size_t pieces, Duration limit) const;

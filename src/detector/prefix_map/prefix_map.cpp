@@ -109,6 +109,40 @@ void append_records(const CellLog& log, std::vector<KeyRecord>& records) {
   std::ranges::copy(KeyLog::decode(log.bytes()).records, std::back_inserter(records));
 }
 
+bool is_retirement(const KeyRecord& record) { return record.state == KeyRecord::State::kRetired; }
+
+bool retires_more(const CellLog& log, const CellLog& held) {
+  if (log.head().value == held.head().value) {
+    return false;
+  }
+  const Buffer all = log.bytes();
+  const Buffer known = held.bytes();
+  const bool goes_on = known.size() <= all.size() && std::ranges::equal(known, Bytes(all).first(known.size()));
+  return std::ranges::any_of(KeyLog::decode(Bytes(all).subspan(goes_on ? known.size() : 0)).records, is_retirement);
+}
+
+/// Those that are to be saved next, which lie in one shard. No retirement goes before an addition.
+std::vector<KeyRecord> next_step(std::span<const KeyRange> ranges, std::vector<KeyRecord> records) {
+  if (records.empty()) {
+    return records;
+  }
+  const auto rank = [](const KeyRecord& record) { return std::pair(is_retirement(record), record.key); };
+  const KeyRange range = ranges[shard_in(ranges, std::ranges::min(records, {}, rank).key)];
+  const bool adds_elsewhere = std::ranges::any_of(
+      records, [&](const KeyRecord& record) { return !is_retirement(record) && !holds(range, record.key); });
+  std::erase_if(records, [&](const KeyRecord& record) {
+    return !holds(range, record.key) || (adds_elsewhere && is_retirement(record));
+  });
+  return records;
+}
+
+Buffer bytes_within(KeyRange range, std::span<const KeyRecord> records, std::uint32_t lines_imported = 0) {
+  KeyLog part{.lines_imported = lines_imported};
+  std::ranges::copy_if(records, std::back_inserter(part.records),
+                       [&](const KeyRecord& record) { return holds(range, record.key); });
+  return part.encode();
+}
+
 /// The last record of each key in a cache from before a renumbering was undone. A renumbering itself loses nothing.
 std::vector<KeyRecord> records_of_undone_numbering(Bytes file, std::string_view schema) {
   const std::optional<Cache> cache = Cache::in(file);
@@ -330,6 +364,9 @@ bool PrefixMap::follow(std::uint8_t shard, Duration limit) {
       return false;
     }
   }
+  if (ranges_.size() > 1 && !fetch_heirs(logs, limit)) {
+    return false;
+  }
   adopt(std::move(logs));
   const std::scoped_lock lock(mutex_);
   read_at_[shard] = began;
@@ -355,6 +392,58 @@ bool PrefixMap::can_do_without_others(const std::map<std::uint8_t, CellLog>& log
   return true;
 }
 
+bool PrefixMap::fetch_heirs(std::map<std::uint8_t, CellLog>& logs, Duration limit) {
+  const auto now = state();
+  std::set<std::uint8_t> unchecked(std::views::keys(logs).begin(), std::views::keys(logs).end());
+  while (!unchecked.empty()) {
+    const std::uint8_t shard = unchecked.extract(unchecked.begin()).value();
+    if (!retires_more(logs.at(shard), now->shards[shard].log)) {
+      continue;
+    }
+    const auto announced = read_log_versions(host_.register_of(shard), ranges_.size(), limit);
+    if (!announced) {
+      return false;
+    }
+    for (std::uint8_t other = 0; other < settings_->cluster.shards; ++other) {
+      const bool is_fetched = logs.contains(other);
+      const Cell& head = (is_fetched ? logs.at(other) : now->shards[other].log).head();
+      if (other == shard || LogVersion::of(head).covers((*announced)[other])) {
+        continue;
+      }
+      // The first read of a shard has conditions of its own.
+      std::optional<CellLog> log = is_fetched || now->shards[other].is_confirmed ? fetch(other, limit) : std::nullopt;
+      if (!log) {
+        return false;
+      }
+      if (log->head() != head) {
+        logs.insert_or_assign(other, *std::move(log));
+        unchecked.insert(other);
+      }
+    }
+  }
+  return true;
+}
+
+bool PrefixMap::announce_heirs(const State& now, std::uint8_t shard, std::span<const KeyRecord> records,
+                               Duration limit) const {
+  std::vector<LogVersion> versions(ranges_.size());
+  const auto note = [&](Key key) {
+    if (const std::uint8_t other = shard_in(ranges_, key); other != shard && !now.table->retired(key)) {
+      versions[other] = LogVersion::of(now.shards[other].log.head());
+    }
+  };
+  for (const KeyRecord& record : records) {
+    if (ranges_.size() > 1 && is_retirement(record)) {
+      std::ranges::for_each(now.table->keys_within(record.prefix), note);
+      for (unsigned length = 0; length < record.prefix.length(); ++length) {
+        note(now.table->find({record.prefix.address(), length}).value_or(record.key));
+      }
+    }
+  }
+  return std::ranges::none_of(versions, &LogVersion::version) ||
+         announce_log_versions(host_.register_of(shard), versions, Announce::kComing, limit);
+}
+
 std::optional<std::uint8_t> PrefixMap::announce(const State& now, std::uint8_t shard,
                                                 std::span<const KeyRecord> records, Duration limit) const {
   // What an old copy counts for a prefix that has been retired stays with this shard, and so is held anyway.
@@ -378,8 +467,8 @@ std::optional<std::uint8_t> PrefixMap::announce(const State& now, std::uint8_t s
   }
   concerned.erase(shard);
   std::vector<LogVersion> coming(ranges_.size());
-  coming[shard] = LogVersion::of(now.shards[shard].log.head());
-  ++coming[shard].version;
+  const CellLog& log = now.shards[shard].log;
+  coming[shard] = {log.head().history, log.version_after(bytes_within(ranges_[shard], records).size())};
   const auto silent = std::ranges::find_if_not(concerned, [&](std::uint8_t other) {
     return announce_log_versions(host_.register_of(other), coming, Announce::kComing, limit);
   });
@@ -616,23 +705,26 @@ std::string PrefixMap::set_origins(const PrefixTable& before, std::span<KeyRecor
 }
 
 Swap::Outcome PrefixMap::commit(const State& planned_by, std::uint8_t shard, std::vector<KeyRecord> records,
-                                Duration limit) {
+                                Version& version, Duration limit) {
   Shard next = planned_by.shards[shard];
   if (!next.is_confirmed) {
     return Swap::Outcome::kConflict;
   }
   const Swap::Outcome outcome = next.log.append(host_.register_of(shard), KeyLog{std::move(records)}.encode(), limit);
   if (outcome == Swap::Outcome::kDone) {
+    version[shard] = word_for(next.log.head().history, next.log.head().version);
     adopt({{shard, next.log}});
   }
   return outcome;
 }
 
-void PrefixMap::require_room(const State& now, const std::vector<KeyRecord>& records) const {
-  const std::uint8_t shard = shard_in(ranges_, std::ranges::min(records, {}, &KeyRecord::key).key);
-  if (now.shards[shard].log.bytes().size() + KeyLog{records}.encode().size() > kMostLogBytes) {
-    throw Error(
-        "the witnesses have no room for so many changes; stop the cluster and run `tallycast prefixes renumber`");
+void PrefixMap::require_room(const State& now, std::span<const KeyRecord> records) const {
+  for (std::size_t shard = 0; shard < ranges_.size(); ++shard) {
+    const std::size_t more = bytes_within(ranges_[shard], records).size();
+    if (more > 0 && now.shards[shard].log.bytes().size() + more > kMostLogBytes) {
+      throw Error(
+          "the witnesses have no room for so many changes; stop the cluster and run `tallycast prefixes renumber`");
+    }
   }
 }
 
@@ -659,6 +751,8 @@ struct PrefixMap::Changing {
   Version base;
   Check check;
   Duration limit;
+  /// `base`, but for what this call has saved.
+  Version expected = base;
   std::size_t changed = 0;
   bool may_have_changed = false;
   unsigned unanswered = 0;
@@ -666,19 +760,19 @@ struct PrefixMap::Changing {
 
 std::optional<PrefixMap::Outcome> PrefixMap::change_a_shard(Changing& call, const State& now) {
   using enum Outcome::Kind;
-  std::vector<KeyRecord> records = now.table->plan(call.changes);
+  const std::vector<KeyRecord> records = now.table->plan(call.changes);
   if (call.base.size() != ranges_.size()) {
     return call.outdated();
   }
+  std::vector<KeyRecord> step = next_step(ranges_, records);
   // A shard whose prefixes are as wanted gets a new version too, or an earlier call could still change them.
-  const std::optional<std::uint8_t> next = records.empty()
-                                               ? unmoved_shard(call.changes, now, call.base)
-                                               : shard_in(ranges_, std::ranges::min(records, {}, &KeyRecord::key).key);
+  const std::optional<std::uint8_t> next =
+      step.empty() ? unmoved_shard(call.changes, now, call.base) : shard_in(ranges_, step.front().key);
   if (!next) {
     return call.done();
   }
   const std::uint8_t shard = *next;
-  if (version_of(now)[shard] != call.base[shard]) {
+  if (version_of(now)[shard] != call.expected[shard]) {
     return call.outdated();
   }
   if (!records.empty()) {
@@ -688,18 +782,20 @@ std::optional<PrefixMap::Outcome> PrefixMap::change_a_shard(Changing& call, cons
     require_room(now, records);
   }
   call.changed = std::max(call.changed, records.size());
-  const auto is_elsewhere = [&](const KeyRecord& record) { return !holds(ranges_[shard], record.key); };
-  const bool is_last = std::erase_if(records, is_elsewhere) == 0;
-  if (std::string failure = host_.may_follow_loss() ? set_origins(*now.table, records) : ""; !failure.empty()) {
+  if (std::string failure = host_.may_follow_loss() ? set_origins(*now.table, step) : ""; !failure.empty()) {
     return call.failed(kUnavailable, std::move(failure));
   }
-  if (const std::optional<std::uint8_t> silent = announce(now, shard, records, call.limit)) {
+  if (const std::optional<std::uint8_t> silent = announce(now, shard, step, call.limit)) {
     return call.failed(kUnavailable, silence_of(*silent, ranges_.size()));
+  }
+  if (!announce_heirs(now, shard, step, call.limit)) {
+    return call.failed(kUnavailable, silence_of(shard, ranges_.size()));
   }
   // Even a conflict may be with this very attempt.
   call.may_have_changed = call.changed > 0;
-  const Swap::Outcome outcome = commit(now, shard, records, call.limit);
-  if (outcome == Swap::Outcome::kDone && is_last && !unmoved_shard(call.changes, *state(), call.base)) {
+  const Swap::Outcome outcome = commit(now, shard, step, call.expected, call.limit);
+  if (outcome == Swap::Outcome::kDone && step.size() == records.size() &&
+      !unmoved_shard(call.changes, *state(), call.base)) {
     return call.done();
   }
   if (outcome == Swap::Outcome::kUnknown && ++call.unanswered > 1) {
@@ -735,14 +831,7 @@ PrefixMap::Outcome PrefixMap::change(std::span<const PrefixChange> changes, cons
 
 Swap::Outcome PrefixMap::fence(std::uint8_t shard, Version& base, Duration limit) {
   const auto now = state();
-  if (version_of(*now)[shard] != base.at(shard)) {
-    return Swap::Outcome::kConflict;
-  }
-  const Swap::Outcome outcome = commit(*now, shard, {}, limit);
-  if (const Cell& head = now->shards[shard].log.head(); outcome == Swap::Outcome::kDone) {
-    base[shard] = word_for(head.history, head.version + 1);
-  }
-  return outcome;
+  return version_of(*now)[shard] == base.at(shard) ? commit(*now, shard, {}, base, limit) : Swap::Outcome::kConflict;
 }
 
 void PrefixMap::copy_to(const Cluster& cluster, const Host& host, Duration limit) const {
@@ -752,13 +841,18 @@ void PrefixMap::copy_to(const Cluster& cluster, const Host& host, Duration limit
     lines_imported = std::max(lines_imported, KeyLog::decode(shard.log.bytes()).lines_imported);
   }
   const std::vector<KeyRange> ranges = ranges_of(cluster);
+  const std::vector<KeyRecord> records = now->table->records();
   for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
-    KeyLog part{now->table->records(), lines_imported};
-    std::erase_if(part.records, [&](const KeyRecord& record) { return !holds(ranges[shard], record.key); });
+    const Buffer part = bytes_within(ranges[shard], records, lines_imported);
+    if (part.size() > kMostLogBytes) {
+      throw Error(fmt::format(
+          "shard {} would have no room for the changes of its prefixes; run `tallycast prefixes renumber` first",
+          shard));
+    }
     CellLog log(kPrefixesName);
     ControlRegister& target = host.register_of(shard);
     if (!log.refresh(target, limit) || log.head().version != 0 ||
-        log.append(target, part.encode(), limit) != Swap::Outcome::kDone) {
+        log.append(target, part, limit) != Swap::Outcome::kDone) {
       throw Error("the prefix changes could not be saved");
     }
   }

@@ -87,7 +87,8 @@ class PrefixMap {
   /// Connects, and reads every shard once. Throws Error if that fails.
   void read_from(const Replica& replica, Duration limit);
 
-  /// Changes in one shard take effect together. Gives up when a shard that it needs has not answered for `limit`.
+  /// No node uses a retirement before it has the additions, so an address that is tracked before and after is tracked
+  /// throughout. Gives up when a shard that it needs has not answered for `limit`.
   /// `base` is the version() that the command saw. So a call that is held up undoes nothing that was ordered after it.
   Outcome change(std::span<const PrefixChange> changes, const Version& base, const Check& check, Duration limit);
   /// Gives a shard that is at `base` a new version, and updates `base`. Every change that is under way there then has
@@ -146,6 +147,12 @@ class PrefixMap {
   /// Whether these shards' counts can be let go, though the others are not confirmed: this node's copies of those lack
   /// no prefix that could lie inside one of theirs.
   bool can_do_without_others(const std::map<std::uint8_t, CellLog>& logs, Duration limit);
+  /// Adds the other shards' logs that have what takes over from the prefixes which these retire. False if one of those
+  /// cannot be read.
+  bool fetch_heirs(std::map<std::uint8_t, CellLog>& logs, Duration limit);
+  /// Before a shard's log retires prefixes, tells that shard which logs have the tracked ones inside and around them.
+  [[nodiscard]] bool announce_heirs(const State& now, std::uint8_t shard, std::span<const KeyRecord> records,
+                                    Duration limit) const;
   /// Before a shard's log takes the records, tells each shard that has or may get a prefix around a tracked one of
   /// them. Returns the first that does not answer.
   std::optional<std::uint8_t> announce(const State& now, std::uint8_t shard, std::span<const KeyRecord> records,
@@ -161,12 +168,13 @@ class PrefixMap {
   /// The first shard that has one of the prefixes, and is still at `base`.
   [[nodiscard]] std::optional<std::uint8_t> unmoved_shard(std::span<const PrefixChange> changes, const State& now,
                                                           const Version& base) const;
-  void require_room(const State& now, const std::vector<KeyRecord>& records) const;
+  void require_room(const State& now, std::span<const KeyRecord> records) const;
   /// Has each key that is new since `before` count from its present total. Returns why this replica cannot, or nothing.
   std::string set_origins(const PrefixTable& before, std::span<KeyRecord> records) const;
-  /// Appends the records, which lie in the shard, if its log is still that of `planned_by`.
-  Swap::Outcome commit(const State& planned_by, std::uint8_t shard, std::vector<KeyRecord> records, Duration limit);
-  /// Plans the changes afresh, and makes those of one shard. Nothing if the call needs another round.
+  /// Appends the records, which lie in the shard, if its log is still that of `planned_by`. If so, updates `version`.
+  Swap::Outcome commit(const State& planned_by, std::uint8_t shard, std::vector<KeyRecord> records, Version& version,
+                       Duration limit);
+  /// Plans the changes afresh, and makes the next that lie in one shard. Nothing if the call needs another round.
   std::optional<Outcome> change_a_shard(Changing& call, const State& now);
   void run(std::uint8_t shard, const std::stop_token& stop);
 

@@ -5,8 +5,10 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/wire/frame.hpp"
 
@@ -50,6 +52,18 @@ class ControlRegister {
   /// Nothing if two witnesses did not answer. The value does not travel again while the cell equals `cached`, so
   /// every node can afford to poll a few cells.
   [[nodiscard]] virtual std::optional<Cell> read(std::string_view name, const Cell& cached, Duration limit) = 0;
+  /// Many cells, each as read() gives it. Nothing once `limit` has passed with none of them answered.
+  [[nodiscard]] virtual std::optional<std::vector<Cell>> read_all(std::span<const std::string> names, Duration limit) {
+    std::vector<Cell> cells;
+    for (const std::string& name : names) {
+      std::optional<Cell> cell = read(name, {}, limit);
+      if (!cell) {
+        return std::nullopt;
+      }
+      cells.push_back(*std::move(cell));
+    }
+    return cells;
+  }
   /// Sets the value if the cell still has the history and version of `expected`.
   [[nodiscard]] virtual Swap swap(std::string_view name, const Cell& expected, std::string value, Duration limit) = 0;
   /// What the way to witnesses in other regions may add to one call.

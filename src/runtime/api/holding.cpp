@@ -192,15 +192,18 @@ bool add_register(Cut& cut, const Node& node, std::uint8_t shard, Duration limit
     if (!names) {
       return false;
     }
-    for (const std::string& name : *names) {
-      const std::optional<Cell> cell = added.contains(name) ? Cell{} : client.read(name, {}, limit);
-      if (!cell) {
-        return false;
+    std::vector<std::string> unread;
+    std::ranges::set_difference(*names, added, std::back_inserter(unread));
+    const std::optional<std::vector<Cell>> cells = client.read_all(unread, limit);
+    if (!cells) {
+      return false;
+    }
+    for (auto name = unread.begin(); const Cell& cell : *cells) {
+      if (cell.version > 0) {
+        cut.add_cell(*name, cell.version, cell.value);
+        added.insert(*name);
       }
-      if (cell->version > 0) {
-        cut.add_cell(name, cell->version, cell->value);
-        added.insert(name);
-      }
+      ++name;
     }
   }
   return true;

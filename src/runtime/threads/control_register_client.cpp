@@ -9,6 +9,8 @@ namespace {
 
 /// A swap prepares, has its value fetched and is accepted. The rest is for a lost datagram, or for a rival.
 constexpr int kTripsInSwap = 6;
+/// A node fetches 64 values at once, and its other callers need some of those.
+constexpr std::size_t kMostReadsAtOnce = 48;
 
 void require_within(std::string_view what, std::size_t bytes, std::size_t most) {
   if (bytes > most) {
@@ -43,6 +45,47 @@ std::optional<Cell> RegisterClient::read(std::string_view name, const Cell& cach
   const CellValue known(cached.value);
   const auto result = run([&] { return proposer_.call(name, known); }, limit);
   return result ? std::optional(cell_of(*result)) : std::nullopt;
+}
+
+// The reads overlap, or thousands would each wait out a way between regions. They share the link, so there are more of
+// them at once only while they are prompt.
+std::optional<std::vector<Cell>> RegisterClient::read_all(std::span<const std::string> names, Duration limit) {
+  const Duration patience = std::min<Duration>(limit, std::chrono::years(1)) + travel_;
+  std::vector<Proposer::Result> results(names.size());
+  std::map<Proposer::CallId, std::pair<std::size_t, Time>> open;
+  std::size_t begun = 0;
+  std::size_t done = 0;
+  std::size_t at_once = 1;
+  auto held = loop_->lock();
+  for (Time now = Clock::now(), deadline = now + patience;
+       done < names.size() && held.owns_lock() && !is_closed_ && now < deadline; now = Clock::now()) {
+    for (; begun < names.size() && open.size() < at_once; ++begun) {
+      open[proposer_.call(names[begun], {})] = {begun, now};
+    }
+    const Time due = proposer_.poll(now);
+    loop_->flush();
+    const std::size_t ended = std::erase_if(open, [&](const auto& read) {
+      if (!proposer_.is_done(read.first)) {
+        return false;
+      }
+      const auto [place, began] = read.second;
+      results[place] = proposer_.end(read.first).value();
+      at_once = std::clamp<std::size_t>(now - began < patience / 3 ? at_once + 1 : at_once - 1, 1, kMostReadsAtOnce);
+      deadline = now + patience;
+      return true;
+    });
+    done += ended;
+    if (ended == 0) {
+      changed_.wait_until(held, std::min(due, deadline));
+    }
+  }
+  for (const auto& [call, read] : open) {
+    proposer_.end(call);
+  }
+  held = {};
+  std::vector<Cell> cells;
+  std::ranges::transform(results, std::back_inserter(cells), cell_of);
+  return done == names.size() ? std::optional(std::move(cells)) : std::nullopt;
 }
 
 // NOLINTNEXTLINE(bugprone-exception-escape): it takes this for the exchange of two objects.

@@ -16,6 +16,7 @@ class RegisterClient final : public ControlRegister {
   RegisterClient(Context& context, Loop& loop);
 
   std::optional<Cell> read(std::string_view name, const Cell& cached, Duration limit) override;
+  std::optional<std::vector<Cell>> read_all(std::span<const std::string> names, Duration limit) override;
   Swap swap(std::string_view name, const Cell& expected, std::string value, Duration limit) override;
   [[nodiscard]] Duration travel() const override { return travel_; }
   /// Those of all cells that were written before the call. Nothing if two witnesses did not answer.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "detector/prefixes/key_log.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "unit/control/memory_register.hpp"
 
@@ -343,6 +344,81 @@ TEST_F(PrefixMaps, AShardThatWasRestoredAloneLearnsWhatTheOthersHaveGainedSinceI
   registers[1].set_link(Link::kDown);
   EXPECT_FALSE(node(old)->follow(0, kLimit)) << "it would save the new prefix's traffic under the one around it";
   EXPECT_TRUE(node(first->cache())->follow(0, kLimit));
+}
+
+/// The first shard has the /23, and is full. Its halves go to the second.
+class DividedPrefix : public PrefixMaps {
+ protected:
+  void SetUp() override {
+    writer = node();
+    ASSERT_EQ(change(*writer, {{.prefix = whole}}), kDone);
+  }
+  [[nodiscard]] bool is_tracked(const PrefixTable& table) const {
+    return table.longest_match(nth(2).address()) && table.longest_match(nth(3).address());
+  }
+
+  Prefix whole = Prefix::parse("0.0.2.0/23");
+  Changes division{{.prefix = nth(2)}, {.prefix = nth(3)}, {PrefixChange::Kind::kRetire, whole}};
+  std::unique_ptr<PrefixMap> writer;
+};
+
+TEST_F(DividedPrefix, IsTrackedAtEveryStepThoughAShardFailsBetweenThem) {
+  const auto fail_after_first = [&](const PrefixTable& before, const auto&) {
+    EXPECT_TRUE(is_tracked(before));
+    for (MemoryRegister& shard : registers) {
+      shard.set_link(before.changes() == 1 ? Link::kUp : Link::kDown);
+    }
+  };
+  EXPECT_EQ(change(*writer, division, fail_after_first), kUnknown);
+  EXPECT_TRUE(is_tracked(*writer->table()));
+  registers[0].set_link(Link::kUp);
+  registers[1].set_link(Link::kUp);
+  EXPECT_EQ(change(*writer, division), kDone);
+  EXPECT_EQ(writer->table()->retired_keys(), 1U);
+}
+
+TEST_F(DividedPrefix, IsRetiredAtANodeOnlyOnceThatHasItsParts) {
+  const auto reader = node();
+  ASSERT_TRUE(follow(*reader));
+  ASSERT_EQ(change(*writer, division), kDone);
+  registers[1].set_link(Link::kDown);
+  EXPECT_FALSE(reader->follow(0, kLimit));
+  EXPECT_TRUE(is_tracked(*reader->table()));
+  registers[1].set_link(Link::kUp);
+  EXPECT_TRUE(reader->follow(0, kLimit));
+  EXPECT_EQ(reader->table()->records(), writer->table()->records());
+}
+
+TEST_F(DividedPrefix, IsRetiredWhileTheOtherShardIsDownAtANodeThatHasItsParts) {
+  ASSERT_EQ(change(*writer, adding(2, 2)), kDone);
+  const auto reader = node();
+  ASSERT_TRUE(follow(*reader));
+  registers[1].set_link(Link::kDown);
+  ASSERT_EQ(change(*writer, {division.back()}), kDone);
+  EXPECT_TRUE(reader->follow(0, kLimit));
+  EXPECT_EQ(reader->table()->retired_keys(), 1U);
+}
+
+TEST_F(DividedPrefix, IsJoinedAgainWithNoGap) {
+  ASSERT_EQ(change(*writer, division), kDone);
+  const auto reader = node();
+  ASSERT_TRUE(follow(*reader));
+  ASSERT_EQ(change(*writer, {{PrefixChange::Kind::kRetire, nth(2)}, {.prefix = whole}}), kDone);
+  EXPECT_TRUE(reader->follow(1, kLimit));
+  EXPECT_TRUE(is_tracked(*reader->table()));
+}
+
+TEST_F(DividedPrefix, StaysAsItIsIfTheLastShardHasNoRoomForItsParts) {
+  const KeyRecord filler{Key{3}, KeyRecord::State::kRetired, Prefix::parse("::1/128"), {1, 1}};
+  const std::size_t fillers = (std::size_t{32} << 20U) / KeyLog{{filler}}.encode().size();
+  CellLog log(kPrefixesName);
+  ASSERT_TRUE(log.refresh(registers[1], kLimit));
+  ASSERT_EQ(log.append(registers[1], KeyLog{std::vector(fillers, filler)}.encode(), kLimit), Swap::Outcome::kDone);
+  ASSERT_TRUE(follow(*writer));
+  std::ranges::copy(adding(4, 4), std::back_inserter(division));
+  EXPECT_THROW(std::ignore = writer->table_after(division), Error);
+  EXPECT_EQ(change(*writer, division), kRefused);
+  EXPECT_FALSE(writer->table()->retired(Key{1}));
 }
 
 }  // namespace
