@@ -96,7 +96,8 @@ std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster
 
 class RunningNode {
  public:
-  RunningNode(const Settings& settings, RevisionKeeper& revisions, NodeName name, const NodeOptions& options)
+  RunningNode(const Settings& settings, RevisionKeeper& revisions, NodeName name, const NodeOptions& options,
+              const UnsavedCounts& inherited = {})
       : name_(name),
         spec_(&name.in(settings.cluster)),
         embeds_(!settings.detects()),
@@ -107,6 +108,7 @@ class RunningNode {
         backups_(
             settings.cluster, name, [this]() -> Node& { return node_->node(); }, [this] { return node_->prefixes(); }),
         server_(std::in_place, spec_->http) {
+    node_->inherit(inherited);
     node_->start();
     TestHooks::impair(node_->node(), options.impairment);
     // A witness that awaits its founding has no register yet.
@@ -174,7 +176,7 @@ class RunningNode {
     }
     return saved.get();
   }
-  void abandon() { node_->abandon(); }
+  UnsavedCounts abandon() { return node_->abandon(); }
   [[nodiscard]] bool is_restored() const { return backups_.must_restart(); }
   [[nodiscard]] std::function<void()> folder_work() const { return backups_.folder_work(); }
 
@@ -355,12 +357,13 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
       break;
     }
     const std::function<void()> folder_work = node->folder_work();
+    UnsavedCounts unsaved;
     {
       const std::jthread watchdog = start_watchdog(kRestartLimit, [name] {
         log(name, "a disk or a script does not answer, so starting again without it");
         run_again();
       });
-      node->abandon();
+      unsaved = node->abandon();
       node.reset();
     }
     if (is_restored) {
@@ -368,7 +371,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     }
     settings = Settings::load(cluster_file);
     settings = revisions.emplace(settings, name).starting_settings(settings);
-    node.emplace(settings, *revisions, name, options);
+    node.emplace(settings, *revisions, name, options, unsaved);
   }
   const bool clean = asked && node->stop(signals);
   const std::jthread watchdog = start_watchdog(kExitLimit, [name, clean] {

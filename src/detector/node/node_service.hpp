@@ -15,6 +15,15 @@ namespace tallycast::detector {
 
 class PrefixMap;
 
+/// What a replica has counted and not saved, for its next run in the same process.
+struct UnsavedCounts {
+  /// The traffic that is in no update yet, by the keys of that table.
+  std::vector<Entry> held;
+  std::shared_ptr<const PrefixTable> table;
+  /// By shard.
+  std::vector<std::vector<Buffer>> updates;
+};
+
 /// What differs between roles. A constructor reads and checks the node's files, and sends nothing.
 class NodeService {
  public:
@@ -39,7 +48,9 @@ class NodeService {
   /// Null at a node that knows nothing of prefixes.
   [[nodiscard]] virtual const PrefixMap* prefixes() const { return nullptr; }
   /// It is about to be destroyed, which can take seconds. Others may take over its traffic meanwhile.
-  virtual void abandon() {}
+  virtual UnsavedCounts abandon() { return {}; }
+  /// Just before start().
+  virtual void inherit(const UnsavedCounts& /*unsaved*/) {}
   /// Just before stop(), while it still takes revisions. It passes on what other nodes can take over.
   virtual void hand_over() {}
   /// False if counts may have been lost. It gives up when a wait of `limit` has saved nothing.

@@ -16,9 +16,15 @@
 #include "runtime/api/common_time.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/signal_adder.hpp"
+#include "runtime/threads/replica_driver.hpp"
 
 namespace tallycast::detector {
 namespace {
+
+/// A replica that saves shows that well within this, even across an ocean.
+constexpr Duration kSignOfSaving = std::chrono::seconds(3);
+
+ReplicaDriver& inner(const Replica& replica) { return dynamic_cast<ReplicaDriver&>(driver_of(replica)); }
 
 /// `init --topics` counts only the topics of the listed prefixes, and gives the spare keys further ones.
 bool has_listed_prefixes(const Settings& settings, std::span<const Topic> topics) {
@@ -289,11 +295,36 @@ void TrafficReplica::try_out(const Settings& next) const {
   }
   inputs_.try_out(next);
   // The operator's next step is to switch it off.
-  if (next.cluster.replicas.at(id_).retired && !counts_.freshness().fresh &&
-      replica_.status().metric("held_keys") > 0) {
+  if (next.cluster.replicas.at(id_).retired && !inner(replica_).is_saving(kSignOfSaving)) {
     throw Error(
-        "it holds counts that it cannot save yet. Retire it once every shard saves, or stop it to give them up");
+        fmt::format("it holds counts that it cannot save yet, of at least {} prefixes. Retire it once every shard "
+                    "saves, or stop it to give them up",
+                    std::max<std::uint64_t>(replica_.status().metric("held_keys"), 1)));
   }
+}
+
+UnsavedCounts TrafficReplica::abandon() {
+  inputs_.stop();
+  replica_.stop(Duration::zero());
+  // It may move the counts to other keys.
+  prefixes_.stop();
+  const std::scoped_lock alone(changing_);
+  UnsavedCounts unsaved{.table = detection_.configuration()->table, .updates = inner(replica_).unsaved()};
+  inner(replica_).revise_held(traffic_.index(), [&](const Entry& held) { return unsaved.held.emplace_back(held); });
+  return unsaved;
+}
+
+// The keys are not confirmed yet, so use() moves these counts again if a restore has changed their meanings.
+void TrafficReplica::inherit(const UnsavedCounts& unsaved) {
+  const PrefixMap::Table table = prefixes_.table();
+  std::vector<Entry> held;
+  for (const auto& [key, counts] : unsaved.held) {
+    if (const std::optional<Key> heir = table->heir_of(key, *unsaved.table)) {
+      held.push_back({*heir, counts});
+    }
+  }
+  inner(replica_).hold(traffic_.index(), held);
+  inner(replica_).inherit(unsaved.updates);
 }
 
 bool TrafficReplica::stop(Duration limit) {

@@ -40,7 +40,8 @@ class TrafficReplica final : public NodeService {
   void poll() override;
   void reload(const Settings& next, Fit fit) override;
   void try_out(const Settings& next) const override;
-  void abandon() override { inputs_.stop(); }
+  UnsavedCounts abandon() override;
+  void inherit(const UnsavedCounts& unsaved) override;
   void hand_over() override { owners_.await_heirs(); }
   bool stop(Duration limit) override;
 

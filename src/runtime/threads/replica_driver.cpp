@@ -281,6 +281,50 @@ void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entr
   });
 }
 
+void ReplicaDriver::hold(std::uint32_t variable, std::span<const Entry> entries) {
+  const auto held = lock();
+  with_replica([&] { replica_.hold(variable, entries); });
+}
+
+std::vector<std::vector<Buffer>> ReplicaDriver::unsaved() {
+  std::vector<std::vector<Buffer>> updates;
+  const auto held = lock();
+  with_replica([&] { replica_.tell_publishers([&](const Publisher& one) { updates.push_back(one.unsaved()); }); });
+  return updates;
+}
+
+void ReplicaDriver::inherit(std::vector<std::vector<Buffer>> updates) {
+  const auto held = lock();
+  with_replica([&] {
+    for (std::uint8_t shard = 0; shard < map().shards() && shard < updates.size(); ++shard) {
+      replica_.shard(shard).publisher().inherit(std::move(updates[shard]));
+    }
+  });
+}
+
+bool ReplicaDriver::is_saving(Duration limit) {
+  // By shard that is still in doubt: how far it was saved at first.
+  std::map<std::uint8_t, std::optional<std::uint64_t>> doubted;
+  for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
+    doubted[shard] = std::nullopt;
+  }
+  for (const Time end = Clock::now() + limit; !doubted.empty() && Clock::now() < end;
+       std::this_thread::sleep_for(context().cluster.tuning.tick)) {
+    const auto held = lock();
+    with_replica([&] {
+      for (auto next = doubted.begin(); next != doubted.end();) {
+        auto& [shard, first] = *next;
+        const Publisher& publisher = replica_.shard(shard).publisher();
+        const std::uint64_t saved = publisher.life() == Life{} ? 0 : publisher.extent().second;
+        first = first.value_or(saved);
+        const bool saves = publisher.drained() || (saved != first && !publisher.is_paused());
+        next = saves ? doubted.erase(next) : std::next(next);
+      }
+    });
+  }
+  return doubted.empty();
+}
+
 void ReplicaDriver::release(std::uint8_t shard) {
   const auto held = lock();
   with_replica([&] { replica_.shard(shard).publisher().set_paused(false); });

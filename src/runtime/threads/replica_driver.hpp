@@ -44,6 +44,13 @@ class ReplicaDriver final : public Driver, private Audience {
                                   bool is_in_order = false);
   /// Replaces each key's unpublished counts. Empty entries and keys out of range are dropped.
   void revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise);
+  /// Adds to them.
+  void hold(std::uint32_t variable, std::span<const Entry> entries);
+  /// By shard, and as in Publisher.
+  [[nodiscard]] std::vector<std::vector<Buffer>> unsaved();
+  void inherit(std::vector<std::vector<Buffer>> updates);
+  /// Whether within `limit` each shard is seen to save, or to have nothing left to save.
+  [[nodiscard]] bool is_saving(Duration limit);
   /// That of Replica.
   void release(std::uint8_t shard);
   /// Starts the threads, unless the replica has been stopped.

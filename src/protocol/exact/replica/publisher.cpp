@@ -58,6 +58,12 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
   }
   const Mark& end = result->predecessor;
   retire(end.life == life() ? end.number : 0);
+  for (const Buffer& frame : std::exchange(inherited_, {})) {
+    if (const std::optional<Update> update = Update::open(frame);
+        update && Frame(frame).cluster() == context_->cluster_id) {
+      leftovers_[update->header.id] = frame;
+    }
+  }
   registration_.reset();
   window_.emplace(*context_, *link_, *observer_, result->life);
   predecessor_ = end;
@@ -116,6 +122,19 @@ void Publisher::retire(std::uint64_t safe_through) {
   }
   window_.reset();
   unannounced_ = {};
+}
+
+std::vector<Buffer> Publisher::unsaved() const {
+  std::vector<Buffer> frames = inherited_;
+  for (const auto& [id, frame] : leftovers_) {
+    frames.push_back(frame);
+  }
+  if (window_ && saved_through() < last_with_entries_) {
+    for (const SendWindow::Outgoing& update : window_->updates()) {
+      frames.push_back(update.frame);
+    }
+  }
+  return frames;
 }
 
 void Publisher::stop() {

@@ -40,6 +40,10 @@ class Publisher {
   void hold(std::uint32_t variable, std::span<const Entry> entries) { pending_.hold(variable, entries); }
   /// As in PendingTick.
   void grow(std::uint32_t variable, std::uint32_t keys) { pending_.grow(variable, keys); }
+  /// The updates that may not be saved, for the next run in this process to inherit before it starts. That offers them
+  /// to the witnesses if their history goes on. They keep their ids, so none counts twice.
+  [[nodiscard]] std::vector<Buffer> unsaved() const;
+  void inherit(std::vector<Buffer> updates) { inherited_ = std::move(updates); }
   /// A later run has taken over. Safe to repeat.
   void stop();
 
@@ -81,6 +85,7 @@ class Publisher {
   }
   /// Whether the next tick will be published, and can be acknowledged.
   [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && window_->accepting(now); }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool holds_nothing() const { return pending_.empty(); }
   [[nodiscard]] bool holds_back(std::uint32_t variable) const { return pending_.holds_back(variable); }
   /// The keys that are held back and the updates that are unsaved, together.
@@ -146,6 +151,8 @@ class Publisher {
 
   /// Updates of this run's earlier lives that may not be saved.
   std::map<UpdateId, Buffer> leftovers_;
+  /// They join those once it has registered, and so knows its history.
+  std::vector<Buffer> inherited_;
   unsigned leftover_offers_ = 0;
   Time leftovers_due_ = kLongAgo;
 
