@@ -5,7 +5,6 @@ import tomllib
 import pytest
 from harness import V6, A, eventually
 from hosted import Site, own_network  # noqa: F401
-from test_keys import paused
 from test_retirement_slow import retire_with_its_router
 from test_rules import exporting
 

@@ -15,17 +15,26 @@
 #include "detector/config/settings.hpp"
 #include "detector/prefixes/text.hpp"
 #include "migrations/config/old_revisions.hpp"
+#include "protocol/wire/sha256.hpp"
 
 namespace tallycast::detector {
 namespace {
 
-constexpr std::uint8_t kRevisionFormat = 3;
+constexpr std::uint8_t kRevisionFormat = 4;
 /// Each file may have 16 MiB.
 constexpr std::size_t kMostTextBytes = std::size_t{32} << 20U;
 /// A fork that is found only after so many further revisions goes unreported. Its revocations still hold.
 constexpr std::size_t kMostReplaced = 128;
 constexpr std::size_t kMarkDigits = 12;
 constexpr const char* kUnreadable = "the applied files are damaged, or have a format that this release cannot read";
+
+/// A listed token takes more than this of the packed texts, so to revoke one always fits.
+struct RevokedToken {
+  Digest sha256{};
+  /// A bit for each TokenRole whose grant is revoked.
+  std::uint8_t roles = 0;
+  static void fields(auto& io, auto& m) { io(m.sha256, m.roles); }
+};
 
 struct Stored {
   std::uint8_t format = 0;
@@ -36,13 +45,55 @@ struct Stored {
   Bytes packed;
   /// The other parts, as JSON.
   Bytes rest;
+  std::vector<RevokedToken> revoked;
   static void fields(auto& io, auto& m) {
     io(m.format, m.id.generation, m.id.number, m.cluster_bytes, m.rules_bytes, m.packed);
     if (m.format > 1) {
       io(m.rest);
     }
+    if (m.format > 3) {
+      io(m.revoked);
+    }
   }
 };
+
+std::string grant_of(const Digest& sha256, std::size_t role) {
+  const std::string hash = absl::BytesToHexString(text_of(sha256));
+  return role == 0 ? hash : hash + '/' + std::string(kTokenRoleNames.at(role));
+}
+
+/// Any that has another form than grants_of() gives is added to `others`.
+std::vector<RevokedToken> pack_grants(const Grants& grants, Json& others) {
+  std::vector<RevokedToken> tokens;
+  for (const std::string& grant : grants) {
+    Digest sha256{};
+    const std::string bytes = absl::HexStringToBytes(grant.substr(0, 2 * sha256.size()));
+    std::ranges::copy(bytes, sha256.begin());
+    std::size_t role = 0;
+    while (role < kTokenRoleNames.size() && grant_of(sha256, role) != grant) {
+      ++role;
+    }
+    if (role == kTokenRoleNames.size()) {
+      others.push_back(grant);
+      continue;
+    }
+    if (tokens.empty() || tokens.back().sha256 != sha256) {
+      tokens.push_back({sha256});
+    }
+    tokens.back().roles |= 1U << role;
+  }
+  return tokens;
+}
+
+void unpack_grants(std::span<const RevokedToken> tokens, Grants& grants) {
+  for (const auto& [sha256, roles] : tokens) {
+    for (std::size_t role = 0; role < kTokenRoleNames.size(); ++role) {
+      if (((roles >> role) & 1U) != 0) {
+        grants.insert(grants.end(), grant_of(sha256, role));
+      }
+    }
+  }
+}
 
 Json json_of(const std::set<RevisionMark>& marks) {
   Json all = Json::array();
@@ -82,7 +133,8 @@ Revision::Revision(Parts parts) : parts_(std::move(parts)), digest_(digest_of_te
   Json rest{{"replaced", json_of(parts_.replaced)},
             {"left", parts_.left},
             {"lost", json_of(parts_.lost)},
-            {"revoked", parts_.revoked}};
+            {"revoked", Json::array()}};
+  const std::vector<RevokedToken> tokens = pack_grants(revoked(), rest["revoked"]);
   if (const auto& [changes, unix_s, earlier] = parts_.coming; changes != 0) {
     rest["prefixes"] = {changes, unix_s, absl::Base64Escape(earlier)};
   }
@@ -102,10 +154,13 @@ Revision::Revision(Parts parts) : parts_(std::move(parts)), digest_(digest_of_te
                                     .cluster_bytes = static_cast<std::uint32_t>(cluster().size()),
                                     .rules_bytes = static_cast<std::uint32_t>(rules().size()),
                                     .packed = Bytes(packed).first(size),
-                                    .rest = bytes_of(rest_text)}));
+                                    .rest = bytes_of(rest_text),
+                                    .revoked = tokens}));
   if (bytes_.size() > kMaxCellBytes) {
-    throw Error(fmt::format("the cluster file and the rules take over {} MiB when compressed, which is the limit",
-                            kMaxCellBytes >> 20U));
+    throw Error(fmt::format(
+        "the cluster file, the rules and {} revoked tokens take over {} MiB when compressed, which is the limit. Add "
+        "less, or delete the comments that applied revocations have left in the cluster file",
+        tokens.size(), kMaxCellBytes >> 20U));
   }
 }
 
@@ -138,10 +193,11 @@ Revision Revision::decode(std::string_view bytes) try {
     absl::Base64Unescape(coming->at(2).get<std::string>(), &parts.coming.earlier);
   }
   parts.left = rest.value("left", parts.left);
-  if (stored.format == kRevisionFormat) {
+  if (stored.format >= 3) {
     parts.replaced = marks_in(rest.at("replaced"));
     parts.lost = marks_in(rest.at("lost"));
     parts.revoked = rest.at("revoked").get<Grants>();
+    unpack_grants(stored.revoked, parts.revoked);
     for (const Json& move : rest.value("moved", Json::array())) {
       parts.base = mark_in(rest.at("base").at(0));
       parts.moved[{move.at(0), move.at(1)}] = {move.at(2), move.at(3)};
@@ -151,6 +207,7 @@ Revision Revision::decode(std::string_view bytes) try {
   }
   revision.digest_ = digest_of_texts(parts.cluster, parts.rules);
   revision.bytes_ = bytes;
+  revision.variant_ = variant_of(revision);
   return revision;
 } catch (const Json::exception&) {
   throw Error(kUnreadable);
@@ -160,9 +217,11 @@ RevisionMark Revision::mark() const {
   return is_applied() ? RevisionMark{id(), digest_.substr(0, kMarkDigits)} : RevisionMark{};
 }
 
-std::string Revision::variant() const {
-  return short_digest(to_text({json_of({mark(), origin()}), parts_.coming.changes, json_of(parts_.replaced),
-                               parts_.left, json_of(parts_.lost), revoked()}));
+std::string Revision::variant_of(const Revision& of) {
+  const Parts& parts = of.parts_;
+  return short_digest(to_text({json_of({of.mark(), of.origin()}), parts.coming.changes, json_of(parts.replaced),
+                               parts.left, json_of(parts.lost)}) +
+                      fmt::to_string(fmt::join(parts.revoked, " ")));
 }
 
 bool Revision::follows(const Revision& other) const {

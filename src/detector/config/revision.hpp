@@ -89,7 +89,7 @@ class Revision {
   [[nodiscard]] const std::string& digest() const { return digest_; }
   [[nodiscard]] RevisionMark mark() const;
   /// The same for two revisions only if each covers the other.
-  [[nodiscard]] std::string variant() const;
+  [[nodiscard]] const std::string& variant() const { return variant_; }
 
   /// Whether this is that revision, or was made in the knowledge of it.
   [[nodiscard]] bool follows(const Revision& other) const;
@@ -103,6 +103,7 @@ class Revision {
   [[nodiscard]] Parts moving(NodePlaces places, std::uint64_t unix_s) const;
 
  private:
+  static std::string variant_of(const Revision& of);
   [[nodiscard]] bool loses_to(const Revision& other) const;
   /// The revision in which an operator wrote its texts.
   [[nodiscard]] RevisionMark origin() const;
@@ -115,6 +116,8 @@ class Revision {
   Parts parts_;
   std::string digest_;
   std::string bytes_;
+  /// Nodes ask each other for it all the time.
+  std::string variant_ = variant_of(*this);
 };
 
 /// As Revision::digest().

@@ -30,6 +30,11 @@ std::vector<NodeName> lenders_for(NodeName self, const Cluster& cluster) {
   return nodes;
 }
 
+/// The revision answers for those, and every loan carries the rest.
+void forget_revoked(Grants& known, const Revision& revision) {
+  std::erase_if(known, [&](const std::string& grant) { return revision.revoked().contains(grant); });
+}
+
 }  // namespace
 
 bool reads_witnesses(NodeName node) {
@@ -68,6 +73,7 @@ RevisionFollower::RevisionFollower(NodeName self, KeptRevision kept, std::string
       latest_(std::make_shared<const Revision>(std::move(kept.revision))),
       known_(std::move(kept.known)) {
   tokens_.revoke(latest_->revoked());
+  forget_revoked(known_, *latest_);
 }
 
 void RevisionFollower::start(Host host) {
@@ -136,6 +142,7 @@ bool RevisionFollower::take(const Revision& revision) {
   }
   const std::scoped_lock lock(mutex_);
   latest_ = next;
+  forget_revoked(known_, *next);
   store();
   return true;
 }

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "runtime/api/control_register.hpp"
+#include "runtime/api/holding.hpp"
 #include "runtime/os/test_hooks.hpp"
 #include "unit/library/folders.hpp"
 
@@ -63,6 +64,27 @@ TEST_F(Cells, TheLargestValueCrossesALossyLinkAndOutlivesEachDiskInTurn) {
     witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
   }
   EXPECT_TRUE(read(*replica, "large").value == value);
+}
+
+TEST_F(Cells, ABackupOfManyTakesLessThanARoundTripForEach) {
+  constexpr int kCells = 300;
+  constexpr Duration kWay = 150ms;
+  start_nodes();
+  const auto replica = join(0);
+  for (int nth = 0; nth < kCells; ++nth) {
+    write(*replica, std::to_string(nth), std::string(9000, 'x') + std::to_string(nth));
+  }
+  TestHooks::impair(*replica, {.delay = kWay});
+  Cut cut;
+  const Time began = Clock::now();
+  ASSERT_TRUE(add_register(cut, *replica, 0, kLimit));
+  EXPECT_LT(Clock::now() - began, kCells * kWay);
+  EXPECT_EQ(std::ranges::count_if(cut.cells,
+                                  [](const Cut::NamedCell& cell) {
+                                    return std::string(cell.value.begin(), cell.value.end()) ==
+                                           std::string(9000, 'x') + std::string(cell.text_of_name());
+                                  }),
+            kCells);
 }
 
 TEST_F(Cells, OneWitnessAnswersNothingAndAStopEndsTheWait) {

@@ -353,7 +353,7 @@ class DividedPrefix : public PrefixMaps {
     writer = node();
     ASSERT_EQ(change(*writer, {{.prefix = whole}}), kDone);
   }
-  [[nodiscard]] bool is_tracked(const PrefixTable& table) const {
+  static bool is_tracked(const PrefixTable& table) {
     return table.longest_match(nth(2).address()) && table.longest_match(nth(3).address());
   }
 

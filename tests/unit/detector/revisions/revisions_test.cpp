@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "detector/config/cell_log.hpp"
 #include "detector/revisions/follower.hpp"
 #include "migrations/config/old_revisions.hpp"
 #include "unit/control/memory_register.hpp"
@@ -35,7 +36,38 @@ TEST(Revision, ReadsBackAndRefusesEveryTruncationAndAnyOtherFormat) {
     EXPECT_THROW(Revision::decode(made.bytes().substr(0, size)), Error) << size;
   }
   EXPECT_THROW(Revision::decode("\1" + made.bytes().substr(1)), Error);
-  EXPECT_THROW(Revision::decode("\4" + made.bytes().substr(1)), Error);
+  EXPECT_THROW(Revision::decode("\5" + made.bytes().substr(1)), Error);
+}
+
+std::vector<TokenSpec> operators(std::size_t first, std::size_t count) {
+  std::vector<TokenSpec> tokens(count);
+  std::ranges::generate(tokens, [&] { return TokenSpec::of({"t", TokenRole::kOperate}, std::to_string(first++)); });
+  return tokens;
+}
+
+TEST(Revision, KeepsEachRevokedRoleAndReadsThoseOfFormat3) {
+  const std::string hash = operators(0, 1).front().sha256;
+  const Grants revoked{hash + "/operate", operators(1, 1).front().sha256, hash + "/other", "AB"};
+  EXPECT_EQ(Revision::decode(Revision::revoking(revoked).bytes()).revoked(), revoked);
+
+  const Buffer no_texts{0x78, 0x9c, 3, 0, 0, 0, 0, 1};
+  const std::string rest = to_text({{"replaced", Json::array()}, {"lost", Json::array()}, {"revoked", revoked}});
+  Buffer old;
+  Writer{old}(std::uint8_t{3}, std::uint64_t{0}, std::uint64_t{0}, std::uint32_t{0}, std::uint32_t{0}, Bytes(no_texts),
+              bytes_of(rest));
+  EXPECT_EQ(Revision::decode(text_of(old)).revoked(), revoked);
+  EXPECT_EQ(Revision::decode(text_of(old)).variant(), Revision::revoking(revoked).variant());
+}
+
+TEST(Revision, HoldsOverAHundredThousandRevokedTokensAndDoesNotGrowWhenListedOnesJoinThem) {
+  std::string text;
+  for (const TokenSpec& token : operators(120'000, 400)) {
+    text += token.text();
+  }
+  const Revision listing({.id = {7, 1}, .cluster = text, .revoked = grants_of(operators(0, 120'000))});
+  const Revision revoking = after(listing, "", grants_of(operators(120'000, 400)));
+  EXPECT_LT(revoking.bytes().size(), listing.bytes().size());
+  EXPECT_TRUE(Revision::decode(revoking.bytes()).revoked() == revoking.revoked());
 }
 
 TEST(Revision, MustFitACell) {
