@@ -115,6 +115,7 @@ DropTable DropBook::table(Time now) {
   const auto is_capped = [&](const Case& one) {
     return one.plan && one.plan->terms && !one.plan->terms->may_be_wider && now < heard_ + kCapOutlastsMeters;
   };
+  std::vector<std::pair<const Case*, double>> active;
   shares_.each(now, [&](const Shares::Share& share, double pass) {
     Case& one = cases_.at(WholeSubject::of(share.offered));
     if (!one.plan || !one.plan->terms) {
@@ -124,10 +125,13 @@ DropTable DropBook::table(Time now) {
     one.policed = now;
     one.latest = {one.plan->prefix, one.plan->rule, share.offered.rate, share.limit, pass, is_dry};
     one.worst = pass < one.worst.pass || is_dry != one.worst.is_dry ? one.latest : one.worst;
-    add_rules(one, pass, is_capped(one), table);
+    active.emplace_back(&one, pass);
   });
-  // Those that find no room are the last.
-  std::ranges::stable_sort(table.rules, {}, &DropRule::id);
+  // Those that find no room are the last, so a sum with many parts takes no room from single floods.
+  std::ranges::sort(active, {}, [](const auto& it) { return std::pair(it.first->plan->rules.size(), it.first->id); });
+  for (const auto& [one, pass] : active) {
+    add_rules(*one, pass, is_capped(*one), table);
+  }
   std::vector<const Case*> idle;
   for (const auto& [subject, one] : cases_) {
     if (one.policed < now && now < one.policed + kCapKept && is_capped(one)) {

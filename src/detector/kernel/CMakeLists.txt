@@ -8,7 +8,7 @@ add_custom_command(
           $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-DTALLYCAST_STORES_KEEP_ORDER> -I${PROJECT_SOURCE_DIR}/src
           ${system_headers} -c ${CMAKE_CURRENT_SOURCE_DIR}/program.cpp -o program.o
   COMMAND ${CMAKE_COMMAND} -P ${CMAKE_CURRENT_SOURCE_DIR}/embed.cmake
-  DEPENDS program.cpp headers.hpp helpers.hpp layout.hpp embed.cmake
+  DEPENDS program.cpp headers.hpp helpers.hpp layout.hpp link_headers.hpp embed.cmake
   COMMAND_EXPAND_LISTS VERBATIM)
 add_library(tallycast_kernel STATIC ${CMAKE_CURRENT_BINARY_DIR}/object.cpp)
 tallycast_defaults(tallycast_kernel)

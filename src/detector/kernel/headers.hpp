@@ -1,4 +1,4 @@
-// Reads what a rule needs of a frame. It agrees with parse_packet() and MatchedFields, or else finds nothing.
+// Reads what a rule needs of a frame. It agrees with parse_packet() and MatchedFields.
 #pragma once
 
 #include <linux/in.h>
@@ -6,12 +6,12 @@
 
 #include "detector/kernel/helpers.hpp"
 #include "detector/kernel/layout.hpp"
+#include "detector/kernel/link_headers.hpp"
 
 namespace tallycast::detector::kernel {
 
-inline constexpr int kMostTags = 4;
-inline constexpr int kMostLabels = 8;
-inline constexpr int kMostExtensions = 8;
+/// As many as a record can hold.
+inline constexpr __u32 kMostExtensions = kWholeBytes / 8;
 
 extern "C" {
 
@@ -45,93 +45,67 @@ inline constexpr bool kSwapsBytes = __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__;
   return next == IPPROTO_HOPOPTS || next == IPPROTO_ROUTING || next == IPPROTO_DSTOPTS || next == IPPROTO_FRAGMENT;
 }
 
+/// A frame as link_headers.hpp wants it. The two functions take the context and a load's two fields.
+template <typename Frame, auto kCarried, auto kJudged>
+struct LinkFrame : Frame {
+  [[gnu::always_inline]] __u32 half_at(__u32 offset) const {
+    __u16 half = 0;
+    this->load(offset, &half, sizeof half);
+    return half_of(half);
+  }
+  [[gnu::always_inline]] bool has(__u32 bytes) const { return this->size() >= bytes; }
+  [[gnu::always_inline]] Load carried(Load load) const {
+    return __builtin_bit_cast(Load, kCarried(this->context, load.at, load.type));
+  }
+  [[gnu::always_inline]] Likeness judged(Load load) const {
+    return static_cast<Likeness>(kJudged(this->context, load.at, load.type));
+  }
+};
+
 template <typename Frame>
 class HeaderReader {
  public:
   [[gnu::always_inline]] HeaderReader(Frame frame, Headers& headers) : frame_(frame), headers_(&headers) {}
 
-  /// False if the frame has no IP packet that is sure to count for its destination.
+  /// False if the frame has no IP packet.
   [[gnu::always_inline]] bool read() {
-    const __u32 version = skip_links();
+    const Load load = innermost(frame_, {14, frame_.half_at(12)});
+    at_ = load.at;
     headers_->framed_bytes = frame_.size() - at_;
     headers_->segments = frame_.segments();
-    return (version == 4 && read_ipv4()) || (version == 6 && read_ipv6());
+    return is_ip(frame_, load) && (load.type == kTypeIpv4 ? read_ipv4() : read_ipv6());
   }
 
  private:
-  /// Zero past the frame's end.
-  [[gnu::always_inline]] __u32 half_at(__u32 offset) const {
-    __u16 half = 0;
-    frame_.load(offset, &half, sizeof half);
-    return half_of(half);
-  }
-
-  /// Gives the version of IP that follows, or zero.
-  [[gnu::always_inline]] __u32 skip_links() {
-    __u32 type = half_at(12);
-    for (int tags = 0; tags < kMostTags && (type == 0x8100 || type == 0x88A8 || type == 0x9100 || type == 0x9200);
-         ++tags) {
-      type = half_at(at_ + 2);
-      at_ += 4;
-    }
-    if (type == 0x0800 || type == 0x86DD) {
-      return type == 0x0800 ? 4 : 6;
-    }
-    if (type == 0x8864) {
-      const __u32 protocol = half_at(at_ + 6);
-      at_ += 8;
-      return protocol == 0x0021 || protocol == 0x0057 ? half_at(at_) >> 12U : 0;
-    }
-    for (int labels = 0; labels < kMostLabels && !is_labelled_ && (type == 0x8847 || type == 0x8848); ++labels) {
-      is_labelled_ = (half_at(at_ + 2) & 0x100U) != 0;
-      at_ += 4;
-    }
-    return is_labelled_ ? half_at(at_) >> 12U : 0;
-  }
-
   [[gnu::always_inline]] bool read_ipv4() {
     IpHeader ip{};
-    if (!frame_.load(at_, &ip, 20) || ip.bytes[0] >> 4U != 4) {
-      return false;
-    }
-    const __u32 header_bytes = (ip.bytes[0] & 0xFU) * 4;
-    const __u32 stated = half_of(ip.halves[1]);
-    __u32 sum = 0;
-    for (int i = 0; i < 10; ++i) {
-      sum += ip.halves[i];
-    }
-    // Behind labels it may be a pseudowire's Ethernet frame.
-    if (header_bytes < 20 || (stated != 0 && stated < header_bytes) ||
-        (is_labelled_ && (header_bytes != 20 || sum % 0xFFFF != 0))) {
+    if (!frame_.load(at_, &ip, kIpv4HeaderBytes)) {
       return false;
     }
     const __u32 fragment = half_of(ip.halves[3]) & 0x3FFFU;
     headers_->high = long_of(ip.longs[2]);
-    headers_->stated_bytes = stated;
+    headers_->stated_bytes = half_of(ip.halves[1]);
     headers_->traits = fragment != 0 ? kIsFragment : 0;
-    at_ += header_bytes;
+    at_ += (ip.bytes[0] & 0xFU) * 4;
     read_transport(ip.bytes[9], (fragment & 0x1FFFU) == 0);
     return true;
   }
 
   [[gnu::always_inline]] bool read_ipv6() {
-    constexpr __u32 kLongestTrailer = 24;
     IpHeader ip{};
-    if (!frame_.load(at_, &ip, sizeof ip) || ip.bytes[0] >> 4U != 6) {
+    if (!frame_.load(at_, &ip, sizeof ip)) {
       return false;
     }
     at_ += sizeof ip;
-    if (is_labelled_ && (ip.bytes[24] >> 5U != 1 || frame_.size() - at_ - half_of(ip.halves[2]) > kLongestTrailer)) {
-      return false;
-    }
     headers_->is_ipv6 = 1;
     headers_->stated_bytes = sizeof ip + half_of(ip.halves[2]);
     headers_->high = long_of(ip.longs[3]);
     headers_->low = long_of(ip.longs[4]);
     __u32 next = ip.bytes[6];
     __u32 fragment = 0;
-    for (int nth = 0; fragment < 8 && is_extension(next); ++nth) {
+    for (__u32 nth = 0; fragment < 8 && is_extension(next); ++nth) {
       if (nth == kMostExtensions || !frame_.load(at_, &ip, 4)) {
+        headers_->traits = kNoProtocol;
         return true;
       }
       fragment |= next == IPPROTO_FRAGMENT ? half_of(ip.halves[1]) & 0xFFF9U : 0;
@@ -144,7 +118,7 @@ class HeaderReader {
   }
 
   [[gnu::always_inline]] void read_transport(__u32 protocol, bool has_header) {
-    headers_->traits |= kShowsProtocol | protocol;
+    headers_->traits |= protocol;
     IpHeader header{};
     if (!has_header || (protocol != IPPROTO_TCP && protocol != IPPROTO_UDP) || !frame_.load(at_, &header, 4)) {
       return;
@@ -158,8 +132,7 @@ class HeaderReader {
 
   Frame frame_;
   Headers* headers_;
-  __u32 at_ = 14;
-  bool is_labelled_ = false;
+  __u32 at_ = 0;
 };
 
 }  // namespace tallycast::detector::kernel

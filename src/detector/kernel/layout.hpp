@@ -20,9 +20,9 @@ inline constexpr __u32 kMostWatched = 18;
 inline constexpr __u32 kMostRanges = 1U << 16U;
 inline constexpr __u32 kMostListed = 1U << 17U;
 inline constexpr __u32 kMostRules = 1U << 14U;
-inline constexpr __u32 kMostPorts = 1U << 15U;
+inline constexpr __u32 kMostPorts = 1U << 18U;
 inline constexpr __u32 kMostRulesInRange = 32;
-inline constexpr __u32 kMostPortsInList = 64;
+inline constexpr __u32 kMostPortsInList = 1U << 16U;
 inline constexpr __u64 kDebtOverSavings = 4;
 
 /// The flags of a record.
@@ -104,9 +104,10 @@ struct Range {
   __u32 rules;
 };
 
+/// Its ports rise.
 struct PortList {
-  __u16 first;
-  __u16 size;
+  __u32 first;
+  __u32 size;
 };
 
 struct Rule {
@@ -142,9 +143,10 @@ struct Table {
 
 /// A packet's traits are its protocol, its TCP flags above that, and these.
 inline constexpr __u32 kTcpFlagsShift = 8;
-inline constexpr __u32 kShowsProtocol = 1U << 16U;
 inline constexpr __u32 kShowsTcpFlags = 1U << 17U;
 inline constexpr __u32 kIsFragment = 1U << 18U;
+/// The protocol of a packet whose extensions never end.
+inline constexpr __u32 kNoProtocol = 255;
 
 constexpr __u32 size_of_record(__u32 captured_bytes) { return sizeof(Record) + ((captured_bytes + 7) & ~7U); }
 constexpr __u64 pool_slot(__u64 nth, __u32 block) { return (nth + 1) << 16U | block; }

@@ -28,12 +28,15 @@ struct Map {
 
 [[gnu::noinline]] int lists_port(__u32 edition, __u32 first, __u32 size, __u32 port) {
   const Table* const table = element<Table>(&tables, edition % 2);
-  for (__u32 nth = 0; table != nullptr && nth < kMostPortsInList && nth < size; ++nth) {
-    if (table->ports[opaque(first + nth) % kMostPorts] == port) {
-      return 1;
-    }
+  if (table == nullptr || size == 0) {
+    return 1;
   }
-  return size == 0 ? 1 : 0;
+  for (__u32 span = 1; span < kMostPortsInList && size > 1; span *= 2) {
+    const __u32 half = size / 2;
+    first += table->ports[opaque(first + half) % kMostPorts] <= port ? half : 0;
+    size -= half;
+  }
+  return table->ports[opaque(first) % kMostPorts] == port ? 1 : 0;
 }
 
 /// The place in `listed` of the range's first rule, above the number of its rules.
@@ -259,8 +262,28 @@ template <typename Frame, auto kPolice>
 
 extern "C" {
 
-[[gnu::noinline]] int police_xdp(xdp_md* context, __u32* id) { return police(XdpFrame{context}, id); }
-[[gnu::noinline]] int police_tc(__sk_buff* context, __u32* id) { return police(TcFrame{context}, id); }
+__u64 carried_xdp(xdp_md* context, __u32 at, __u32 type);
+__u64 carried_tc(__sk_buff* context, __u32 at, __u32 type);
+int judged_xdp(xdp_md* context, __u32 at, __u32 type);
+int judged_tc(__sk_buff* context, __u32 at, __u32 type);
+using XdpLinks = LinkFrame<XdpFrame, carried_xdp, judged_xdp>;
+using TcLinks = LinkFrame<TcFrame, carried_tc, judged_tc>;
+
+[[gnu::noinline]] __u64 carried_xdp(xdp_md* context, __u32 at, __u32 type) {
+  return __builtin_bit_cast(__u64, carried(XdpLinks{{context}}, {at, type}));
+}
+[[gnu::noinline]] __u64 carried_tc(__sk_buff* context, __u32 at, __u32 type) {
+  return __builtin_bit_cast(__u64, carried(TcLinks{{context}}, {at, type}));
+}
+[[gnu::noinline]] int judged_xdp(xdp_md* context, __u32 at, __u32 type) {
+  return static_cast<int>(judged(XdpLinks{{context}}, {at, type}));
+}
+[[gnu::noinline]] int judged_tc(__sk_buff* context, __u32 at, __u32 type) {
+  return static_cast<int>(judged(TcLinks{{context}}, {at, type}));
+}
+
+[[gnu::noinline]] int police_xdp(xdp_md* context, __u32* id) { return police(XdpLinks{{context}}, id); }
+[[gnu::noinline]] int police_tc(__sk_buff* context, __u32* id) { return police(TcLinks{{context}}, id); }
 
 [[gnu::section("xdp")]] int tallycast_xdp(xdp_md* context) {
   return receive<XdpFrame, police_xdp>({context}) ? XDP_DROP : XDP_PASS;

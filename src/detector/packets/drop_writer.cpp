@@ -4,13 +4,14 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <set>
 #include <span>
 #include <tuple>
 
 namespace tallycast::detector {
 namespace {
 
-static_assert(DropTable::kMostRules == kernel::kMostRules);
+static_assert(DropTable::kMostRules == kernel::kMostRules && kUnknownProtocol == kernel::kNoProtocol);
 
 /// The address at which a prefix begins, or the one after its last.
 struct RuleEdge {
@@ -37,13 +38,17 @@ class DropWriter {
  public:
   explicit DropWriter(kernel::Table& to) : to_(&to) {}
 
-  /// False if they do not fit.
+  /// The rules that are not in force everywhere, since their ports or their address had no room.
+  [[nodiscard]] std::size_t left_out() const { return left_out_.size(); }
+
+  /// False if their ranges do not fit.
   bool write(std::span<const DropRule> rules, std::span<const Prefix> spared) {
     std::vector<RuleEdge> edges{{Address::ipv4(0), RuleEdge::Of::kSpared},
                                 {Address::ipv6(0, 0), RuleEdge::Of::kSpared}};
     for (std::size_t nth = 0; nth < rules.size(); ++nth) {
       if (!write_rule(rules[nth], to_->rules[nth])) {
-        return false;
+        left_out_.insert(nth);
+        continue;
       }
       add_edges(edges, rules[nth].to, RuleEdge::Of::kRule, nth);
       for (const Prefix& prefix : rules[nth].except) {
@@ -70,11 +75,11 @@ class DropWriter {
     if (const auto known = lists_.find(ports); known != lists_.end()) {
       return known->second;
     }
-    if (ports.size() > kernel::kMostPortsInList || ports_ + ports.size() > kernel::kMostPorts) {
+    if (ports_ + ports.size() > kernel::kMostPorts) {
       return std::nullopt;
     }
     std::ranges::copy(ports, std::span(to_->ports).subspan(ports_).begin());
-    const kernel::PortList list{static_cast<__u16>(ports_), static_cast<__u16>(ports.size())};
+    const kernel::PortList list{static_cast<__u32>(ports_), static_cast<__u32>(ports.size())};
     ports_ += ports.size();
     return lists_[ports] = list;
   }
@@ -105,8 +110,7 @@ class DropWriter {
       to.traits_mask |= is_given ? mask : 0;
       to.traits |= is_given ? value : 0;
     };
-    using kernel::kIsFragment, kernel::kShowsProtocol, kernel::kShowsTcpFlags, kernel::kTcpFlagsShift;
-    demand(!match.is_all(), kShowsProtocol, kShowsProtocol);
+    using kernel::kIsFragment, kernel::kShowsTcpFlags, kernel::kTcpFlagsShift;
     demand(match.protocol.has_value(), 0xFF, match.protocol.value_or(0));
     demand(match.fragment.has_value(), kIsFragment, match.fragment == true ? kIsFragment : 0);
     demand(match.tcp_flags.has_value(), kShowsTcpFlags | __u32{TrafficMatch::kFlagsCompared} << kTcpFlagsShift,
@@ -134,13 +138,15 @@ class DropWriter {
     if (of_family != 0 && in_force_.empty() && to_->ranges[ranges_ - 1].rules == 0) {
       return true;
     }
-    if (ranges_ == kernel::kMostRanges || in_force_.size() > kernel::kMostRulesInRange ||
-        listed_ + in_force_.size() > kernel::kMostListed) {
-      return false;
-    }
     std::ranges::sort(in_force_, {}, [this](std::uint16_t rule) {
       return std::tuple(to_->rules[rule].is_dry, to_->rules[rule].threshold, rule);
     });
+    for (; in_force_.size() > kernel::kMostRulesInRange; in_force_.pop_back()) {
+      left_out_.insert(in_force_.back());
+    }
+    if (ranges_ == kernel::kMostRanges || listed_ + in_force_.size() > kernel::kMostListed) {
+      return false;
+    }
     std::ranges::copy(in_force_, std::span(to_->listed).subspan(listed_).begin());
     to_->ranges[ranges_++] = {first.high, first.low, listed_, static_cast<__u32>(in_force_.size())};
     listed_ += static_cast<__u32>(in_force_.size());
@@ -158,17 +164,22 @@ class DropWriter {
   std::vector<int> exceptions_;
   int spared_ = 0;
   std::vector<std::uint16_t> in_force_;
+  std::set<std::size_t> left_out_;
 };
 
 }  // namespace
 
 std::size_t write_drop_table(const DropTable& table, kernel::Table& to) {
+  std::size_t left_out = 0;
   const auto fits = [&](std::size_t rules) {
-    return DropWriter(to).write(std::span(table.rules).first(rules), table.spared);
+    DropWriter writer(to);
+    const bool has_room = writer.write(std::span(table.rules).first(rules), table.spared);
+    left_out = table.rules.size() - rules + writer.left_out();
+    return has_room;
   };
   std::size_t too_many = std::min(table.rules.size(), DropTable::kMostRules);
   if (fits(too_many)) {
-    return table.rules.size() - too_many;
+    return left_out;
   }
   // It stops within an eighth of the most that fit, since each try writes a whole table.
   std::size_t enough = 0;
@@ -177,7 +188,7 @@ std::size_t write_drop_table(const DropTable& table, kernel::Table& to) {
     (fits(middle) ? enough : too_many) = middle;
   }
   fits(enough);
-  return table.rules.size() - enough;
+  return left_out;
 }
 
 }  // namespace tallycast::detector

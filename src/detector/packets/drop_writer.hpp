@@ -8,7 +8,7 @@
 
 namespace tallycast::detector {
 
-/// Returns how many of the last rules it has left out for lack of room.
+/// Returns how many rules it has left out for lack of room.
 std::size_t write_drop_table(const DropTable& table, kernel::Table& to);
 
 }  // namespace tallycast::detector

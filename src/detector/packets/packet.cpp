@@ -6,19 +6,16 @@
 #include <array>
 #include <bit>
 
+#include "detector/kernel/link_headers.hpp"
+
 namespace tallycast::detector {
 namespace {
 
 constexpr Packet kNotIp{.kind = Packet::Kind::kNotIp};
 constexpr Packet kMalformed{.kind = Packet::Kind::kMalformed};
 
-constexpr std::uint32_t kIpv4HeaderBytes = 20;
-constexpr std::uint32_t kIpv6HeaderBytes = 40;
+using kernel::kIpv6HeaderBytes;
 constexpr std::uint8_t kNoNextHeader = 59;
-/// What may follow a packet in its frame: padding, the checksum and a tap's timestamp.
-constexpr std::uint32_t kLongestTrailer = 24;
-/// How the addresses of NAT64 begin.
-constexpr std::uint64_t kTranslated = 0x0064'FF9B;
 /// The EtherTypes of a link's own chatter and of storage, which hide no IP. Any other might, so it is reported.
 constexpr std::array<std::uint16_t, 17> kTypesWithoutIp{0x0806, 0x0842, 0x22F4, 0x6002, 0x8035, 0x8808,
                                                         0x8809, 0x8863, 0x8870, 0x888E, 0x88CC, 0x88F7,
@@ -26,178 +23,67 @@ constexpr std::array<std::uint16_t, 17> kTypesWithoutIp{0x0806, 0x0842, 0x22F4, 
 /// A lower value is the length of an 802.3 frame.
 constexpr std::uint16_t kFirstEtherType = 0x0600;
 
-/// The part of a frame that is still to be read.
-struct Rest {
+/// A frame as kernel/link_headers.hpp wants it.
+struct LinkBytes {
   Bytes captured;
-  /// What the capture cut from the frame's end.
-  std::uint32_t missing;
-  bool in_pseudowire = false;
+  std::uint32_t wire_bytes;
 
   [[nodiscard]] bool has(std::size_t bytes) const { return captured.size() >= bytes; }
-  [[nodiscard]] Rest after(std::size_t bytes) const { return {captured.subspan(bytes), missing, in_pseudowire}; }
-  [[nodiscard]] std::uint32_t wire_bytes() const { return static_cast<std::uint32_t>(captured.size()) + missing; }
-  [[nodiscard]] unsigned ip_version() const { return captured[0] >> 4U; }
-  /// The sender writes the stated length, so it cannot be believed beyond the frame.
-  [[nodiscard]] Packet packet(std::uint32_t stated, const Address& source, const Address& destination) const {
-    return {Packet::Kind::kIp, std::min(stated, wire_bytes()), source, destination, stated, captured};
+  [[nodiscard]] std::uint32_t size() const { return wire_bytes; }
+  [[nodiscard]] std::uint32_t half_at(std::size_t offset) const {
+    return has(offset + 2) ? u16_at(captured, offset) : 0;
   }
+  [[nodiscard]] kernel::Load carried(kernel::Load load) const { return kernel::carried(*this, load); }
+  [[nodiscard]] kernel::Likeness judged(kernel::Load load) const { return kernel::judged(*this, load); }
 };
 
-Packet from_ipv4(Rest rest) {
-  if (!rest.has(kIpv4HeaderBytes) || rest.ip_version() != 4) {
-    return kMalformed;
+Packet packet_at(const LinkBytes& frame, kernel::Load load) {
+  if (!kernel::is_ip(frame, load)) {
+    return load.type < kFirstEtherType || std::ranges::binary_search(kTypesWithoutIp, load.type) ? kNotIp : kMalformed;
   }
-  const std::uint32_t header_bytes = (rest.captured[0] & 0xFU) * 4;
-  const std::uint32_t stated = u16_at(rest.captured, 2);
-  const std::uint32_t ip_bytes = stated != 0 ? stated : rest.wire_bytes();
-  if (header_bytes < kIpv4HeaderBytes || ip_bytes < header_bytes) {
-    return kMalformed;
+  const Bytes ip = frame.captured.subspan(load.at);
+  const std::uint32_t framed = frame.wire_bytes - load.at;
+  // The sender writes the stated length, so it cannot be believed beyond the frame.
+  const auto packet = [&](std::uint32_t stated, const Address& source, const Address& destination) {
+    return Packet{Packet::Kind::kIp, std::min(stated, framed), source, destination, stated, ip};
+  };
+  if (load.type == kernel::kTypeIpv4) {
+    const std::uint32_t stated = u16_at(ip, 2);
+    return packet(stated != 0 ? stated : framed, ipv4_at(ip, 12), ipv4_at(ip, 16));
   }
-  return rest.packet(ip_bytes, ipv4_at(rest.captured, 12), ipv4_at(rest.captured, 16));
-}
-
-Packet from_ipv6(Rest rest) {
-  if (!rest.has(kIpv6HeaderBytes) || rest.ip_version() != 6) {
-    return kMalformed;
-  }
-  const std::uint32_t payload = u16_at(rest.captured, 4);
-  const bool unstated = payload == 0 && rest.captured[6] != kNoNextHeader && rest.wire_bytes() > 0xFFFF;
-  return rest.packet(unstated ? rest.wire_bytes() : payload + kIpv6HeaderBytes, ipv6_at(rest.captured, 8),
-                     ipv6_at(rest.captured, 24));
-}
-
-/// For carriers that do not name their payload.
-Packet from_ip(Rest rest) {
-  if (!rest.has(1)) {
-    return kMalformed;
-  }
-  if (rest.ip_version() == 4) {
-    return from_ipv4(rest);
-  }
-  return rest.ip_version() == 6 ? from_ipv6(rest) : kMalformed;
-}
-
-Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_offset);
-
-/// Whether it is more than some other bytes that begin like an IP header. IPv6 has no checksum, so its destination
-/// must be one that is routed.
-bool is_sound(const Packet& packet) {
-  if (packet.kind != Packet::Kind::kIp) {
-    return false;
-  }
-  if (packet.destination.family == Family::kIpv6) {
-    const unsigned first = packet.captured[24];
-    return first >> 5U == 1 || first >= 0xFC || packet.destination.high >> 32U == kTranslated;
-  }
-  const std::size_t header_bytes = std::size_t{packet.captured[0] & 0xFU} * 4;
-  std::uint32_t sum = 0;
-  for (std::size_t at = 0; at < header_bytes && at + 2 <= packet.captured.size(); at += 2) {
-    sum += u16_at(packet.captured, at);
-  }
-  return sum % 0xFFFF == 0;
-}
-
-/// Labels do not say whether IP follows or a pseudowire's Ethernet frame, whose address may begin like an IP header.
-/// The sender of an IP packet can make it read as both, so a checksum or a length that fits decides for IP.
-// NOLINTNEXTLINE(misc-no-recursion): only one pseudowire is opened.
-Packet from_labelled(Rest rest) {
-  const Packet as_ip = from_ip(rest);
-  const bool is_ip = is_sound(as_ip);
-  if (!rest.has(1) || rest.in_pseudowire) {
-    return is_ip ? as_ip : kMalformed;
-  }
-  rest.in_pseudowire = true;
-  if (as_ip.kind == Packet::Kind::kIp) {
-    const Packet inner = from_typed_header(rest, 14, 12);
-    const bool fits = as_ip.stated_bytes == as_ip.ip_bytes && rest.wire_bytes() - as_ip.ip_bytes <= kLongestTrailer;
-    const bool is_certain = is_ip && (rest.ip_version() == 4 || fits);
-    if (!is_certain && is_sound(inner)) {
-      return inner;
-    }
-    return is_ip ? as_ip : kMalformed;
-  }
-  const std::size_t control_word = rest.ip_version() == 0 ? 4 : 0;
-  for (const std::size_t skipped : {control_word, std::size_t{0}}) {
-    if (const Packet inner = from_typed_header(rest, skipped + 14, skipped + 12); inner.kind == Packet::Kind::kIp) {
-      return inner;
-    }
-  }
-  const bool is_chatter =
-      rest.ip_version() == 1 || (control_word != 0 && from_typed_header(rest, 18, 16).kind == Packet::Kind::kNotIp);
-  return is_chatter ? kNotIp : kMalformed;
-}
-
-// NOLINTNEXTLINE(misc-no-recursion)
-Packet from_mpls(Rest rest) {
-  for (; rest.has(4); rest = rest.after(4)) {
-    const bool bottom_of_stack = (rest.captured[2] & 1U) != 0;
-    if (bottom_of_stack) {
-      return from_labelled(rest.after(4));
-    }
-  }
-  return kMalformed;
-}
-
-Packet from_pppoe(Rest rest) {
-  if (!rest.has(8)) {
-    return kMalformed;
-  }
-  const std::uint16_t protocol = u16_at(rest.captured, 6);
-  if (protocol == 0x0021 || protocol == 0x0057) {
-    return from_ip(rest.after(8));
-  }
-  return protocol >= 0x8000 ? kNotIp : kMalformed;  // Those are PPP's control protocols.
-}
-
-/// For a link header of `header_bytes` that has an EtherType at `type_offset`.
-// NOLINTNEXTLINE(misc-no-recursion)
-Packet from_typed_header(Rest rest, std::size_t header_bytes, std::size_t type_offset) {
-  while (rest.has(header_bytes)) {
-    const std::uint16_t type = u16_at(rest.captured, type_offset);
-    rest = rest.after(header_bytes);
-    switch (type) {
-      case 0x0800:
-        return from_ipv4(rest);
-      case 0x86DD:
-        return from_ipv6(rest);
-      case 0x8847:
-      case 0x8848:
-        return from_mpls(rest);
-      case 0x8864:
-        return from_pppoe(rest);
-      case 0x8100:  // A VLAN tag is one more such header.
-      case 0x88A8:
-      case 0x9100:
-      case 0x9200:
-        header_bytes = 4;
-        break;
-      case 0x8926:  // Cisco's VN-Tag.
-        header_bytes = 6;
-        break;
-      case 0x893F:  // The E-Tag of 802.1BR, and Cisco's metadata.
-      case 0x8909:
-        header_bytes = 8;
-        break;
-      case 0x88E7:  // The I-Tag of 802.1ah, with the customer's two addresses.
-        header_bytes = 18;
-        break;
-      default:
-        return type < kFirstEtherType || std::ranges::binary_search(kTypesWithoutIp, type) ? kNotIp : kMalformed;
-    }
-    type_offset = header_bytes - 2;
-  }
-  return kMalformed;
+  const std::uint32_t payload = u16_at(ip, 4);
+  const bool is_unstated = payload == 0 && ip[6] != kNoNextHeader && framed > 0xFFFF;
+  return packet(is_unstated ? framed : payload + kIpv6HeaderBytes, ipv6_at(ip, 8), ipv6_at(ip, 24));
 }
 
 /// For a frame with two tags, Linux gives the type of its load, but leaves the inner tag in front of that.
-Packet from_cooked(Rest rest, std::size_t header_bytes, std::size_t type_offset) {
-  const Packet packet = from_typed_header(rest, header_bytes, type_offset);
-  if (is_sound(packet) || !rest.has(header_bytes + 4) ||
-      u16_at(rest.captured, header_bytes + 2) != u16_at(rest.captured, type_offset)) {
-    return packet;
+kernel::Load in_cooked(const LinkBytes& frame, std::uint32_t header_bytes, std::uint32_t type_offset) {
+  const auto is_sound = [&](kernel::Load load) { return frame.judged(load) >= kernel::Likeness::kSound; };
+  const std::uint32_t type = frame.half_at(type_offset);
+  const kernel::Load load = kernel::innermost(frame, {header_bytes, type});
+  if (is_sound(load) || frame.half_at(header_bytes + 2) != type) {
+    return load;
   }
-  const Packet tagged = from_typed_header(rest.after(header_bytes), 4, 2);
-  return is_sound(tagged) ? tagged : packet;
+  const kernel::Load tagged = kernel::innermost(frame, {header_bytes + 4, type});
+  return is_sound(tagged) ? tagged : load;
+}
+
+kernel::Load load_of(const LinkBytes& frame, Link link) {
+  switch (link) {
+    case Link::kEthernet:
+      return kernel::innermost(frame, {14, frame.half_at(12)});
+    case Link::kLinuxCooked:
+      return in_cooked(frame, 16, 14);
+    case Link::kLinuxCooked2:
+      return in_cooked(frame, 20, 0);
+    case Link::kBsdLoopback:
+      return kernel::ip_at(frame, 4);
+    case Link::kMpls:
+      return kernel::innermost(frame, {0, kernel::kTypeMpls});
+    case Link::kRawIp:
+      break;
+  }
+  return kernel::ip_at(frame, 0);
 }
 
 /// Where a tunnel's load begins, counted from the end of the IP header.
@@ -267,22 +153,8 @@ bool carries_one_packet(const Packet& packet, const Transport& udp) {
 }  // namespace
 
 Packet parse_packet(Link link, Bytes frame, std::uint32_t wire_bytes) {
-  const Rest rest{frame, wire_bytes - static_cast<std::uint32_t>(std::min<std::size_t>(wire_bytes, frame.size()))};
-  switch (link) {
-    case Link::kEthernet:
-      return from_typed_header(rest, 14, 12);
-    case Link::kLinuxCooked:
-      return from_cooked(rest, 16, 14);
-    case Link::kLinuxCooked2:
-      return from_cooked(rest, 20, 0);
-    case Link::kBsdLoopback:
-      return rest.has(4) ? from_ip(rest.after(4)) : kMalformed;
-    case Link::kMpls:
-      return from_mpls(rest);
-    case Link::kRawIp:
-      break;
-  }
-  return from_ip(rest);
+  const LinkBytes captured{frame, std::max(wire_bytes, static_cast<std::uint32_t>(frame.size()))};
+  return packet_at(captured, load_of(captured, link));
 }
 
 std::optional<Transport> transport_of(Bytes ip) {

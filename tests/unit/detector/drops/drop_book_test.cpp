@@ -76,6 +76,16 @@ class DropBookTest : public testing::Test {
   Time now{1000h};
 };
 
+TEST_F(DropBookTest, ASumOfManyPartsComesAfterALaterSingleFlood) {
+  use("[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/23', '10.9.0.0/16']\non_sum = 'police'\nsum_pps = 1000\n"
+      "[[group]]\nname = 'other'\nprefixes = ['10.0.2.0/23']\nresponse = 'police'\npps = 1000");
+  read({sum(5000)});
+  read({sum(5000), prefix("10.0.2.0/23", 5000)});
+  const std::vector<DropRule> rules = book.table(now).rules;
+  ASSERT_GT(rules.size(), 2U);
+  EXPECT_EQ(rules.front().to, Prefix::parse("10.0.2.0/23"));
+}
+
 TEST_F(DropBookTest, DropsOnlyWhatTheLimitCounts) {
   use("[detect]\npps = 1000\nallow = ['10.0.0.9']\n" + policed_group("response = 'police'"));
   read({prefix("10.0.0.0/23", 10'000), prefix("10.9.0.0/16", 10'000)});

@@ -61,7 +61,7 @@ class FrameMaker {
 
   Buffer frame() {
     const bool is_ipv4 = below(2) == 0;
-    const Buffer packet = is_ipv4 ? ipv4() : ipv6();
+    const Buffer packet = is_ipv4 ? ipv4() : ipv6(below(2) * below(4), 16);
     const std::uint16_t type = is_ipv4 ? 0x0800 : 0x86DD;
     switch (below(6)) {
       case 0:
@@ -72,17 +72,38 @@ class FrameMaker {
         return ethernet(0x8864,
                         join({halves({0x1100, 1, 0, static_cast<std::uint16_t>(is_ipv4 ? 0x21 : 0x57)}), packet}));
       case 3:
-        // The kernel trusts only a checksum over a header with no options.
-        return packet[0] > 0x45 && is_ipv4 ? ethernet(type, packet)
-                                           : ethernet(0x8847, join({halves({1, 0x0040, 1, 0x0140}), packet}));
+        return ethernet(0x8847, join({halves({1, 0x0040, 1, 0x0140}), packet}));
       default:
         return ethernet(type, packet);
     }
   }
 
+  /// A frame behind any of the headers that are looked through, however rare or many.
+  Buffer wrapped_frame() {
+    Buffer bytes = below(8) == 0 ? ethernet(0x86DD, ipv6(9 + below(60), 1)) : frame();
+    const auto insert = [&bytes](const Buffer& header) {
+      bytes.insert(bytes.begin() + 12, header.begin(), header.end());
+    };
+    if (below(2) == 0) {
+      // The address of a pseudowire's frame may begin like an IP header.
+      bytes[0] = std::array<std::uint8_t, 4>{0x02, 0x22, 0x46, 0x62}.at(below(4));
+      bytes = ethernet(0x8847, join({halves({1, 0x0140}), Buffer(std::size_t{4} * below(2)), bytes}));
+      for (int left = below(2) * below(12); left > 0; --left) {
+        bytes.insert(bytes.begin() + 14, {0, 1, 0, 0x40});
+      }
+    }
+    constexpr auto kTags = std::to_array<std::pair<std::uint16_t, std::size_t>>(
+        {{0x8100, 2}, {0x9100, 2}, {0x8926, 4}, {0x893F, 6}, {0x8909, 6}, {0x88E7, 16}});
+    for (int left = below(7); left > 0; --left) {
+      const auto [type, size] = kTags.at(below(kTags.size()));
+      insert(join({halves({type}), Buffer(size, 2)}));
+    }
+    return bytes;
+  }
+
   /// Any of its first bytes may be wrong, and it may end anywhere.
   Buffer damaged_frame() {
-    Buffer bytes = frame();
+    Buffer bytes = below(2) == 0 ? frame() : wrapped_frame();
     for (int left = below(4); left > 0; --left) {
       bytes[12 + below(std::min<unsigned>(bytes.size() - 12, 60))] = static_cast<std::uint8_t>(random_());
     }
@@ -118,12 +139,13 @@ class FrameMaker {
     return join({header, load});
   }
 
-  Buffer ipv6() {
+  /// Each extension has up to so many words of 8 bytes.
+  Buffer ipv6(int extensions, unsigned words) {
     std::uint8_t next = protocol();
     Buffer load = transport();
-    for (int left = below(2) * below(4); left > 0; --left) {
+    for (int left = extensions; left > 0; --left) {
       const bool is_fragment = below(3) == 0;
-      Buffer extension(is_fragment ? 8 : 8 * (1 + below(16)));
+      Buffer extension(is_fragment ? 8 : 8 * (1 + below(words)));
       extension[0] = std::exchange(next, is_fragment ? 44 : 60);
       extension[1] = static_cast<std::uint8_t>((extension.size() / 8) - 1);
       extension[3] = is_fragment ? std::array<std::uint8_t, 3>{0, 1, 16}.at(below(3)) : 0;
@@ -238,18 +260,29 @@ TEST_P(KernelProgram, PolicesByTheRuleThatTheReplicasParserFinds) {
       table.rules.push_back(maker.rule(id));
     }
     for (int nth = 0; nth < 100; ++nth) {
-      const bool is_damaged = nth % 2 == 1;
-      const Buffer frame = is_damaged ? maker.damaged_frame() : maker.frame();
+      const Buffer frame = nth % 2 == 1 ? maker.damaged_frame() : maker.wrapped_frame();
       const std::vector<std::uint32_t> due = rules_for(table, frame);
       const std::optional<std::uint32_t> rule = verdict_on(frame, table);
       policed += rule ? 1 : 0;
-      // A rule that it is in doubt about is passed over.
-      ASSERT_TRUE(is_damaged ? !rule || std::ranges::count(due, *rule) == 1
-                             : rule == (due.empty() ? std::nullopt : std::optional(due.front())))
+      ASSERT_EQ(rule, due.empty() ? std::nullopt : std::optional(due.front()))
           << round << " " << nth << testing::PrintToString(frame);
     }
   }
   EXPECT_GT(policed, 500);
+}
+
+TEST_P(KernelProgram, FindsEachPortOfTheLongestList) {
+  DropRule rule{.id = 7, .to = Prefix::parse("2001:db8::/64"), .match = {.protocol = 17}, .pass = 0};
+  for (std::uint32_t port = 1; port <= UINT16_MAX; ++port) {
+    if (port % 1000 != 0) {
+      rule.match.destination_ports.push_back(static_cast<std::uint16_t>(port));
+    }
+  }
+  DropTable table{.rules = {rule}};
+  for (const std::uint16_t port : {0, 1, 64, 65, 999, 1000, 1001, 32'768, 65'000, 65'535}) {
+    const Buffer frame = ethernet(0x86DD, carrying("2001:db8::1", 17, halves({9, port, 8, 0})));
+    EXPECT_EQ(verdict_on(frame, table).has_value(), port % 1000 != 0) << port;
+  }
 }
 
 TEST_P(KernelProgram, RecordsEveryFrameAndPassesItsShareOfThem) {
@@ -521,6 +554,14 @@ TEST(DropWriter, LeavesOutTheLastRulesThatFindNoRoom) {
   const std::size_t kept = 100 - write_drop_table(table, *written);
   EXPECT_THAT(kept, testing::AllOf(testing::Ge(28U), testing::Le(kernel::kMostRulesInRange)));
   EXPECT_EQ(written->ranges[0].rules, kept);
+}
+
+TEST(DropWriter, ARuleThatFindsNoRoomTakesNoLaterOneWithIt) {
+  const auto written = std::make_unique<kernel::Table>();
+  DropTable table{
+      .rules = std::vector<DropRule>(kernel::kMostRulesInRange + 1, {.to = Prefix::parse("192.0.2.1"), .pass = 0})};
+  table.rules.push_back({.to = Prefix::parse("192.0.2.9"), .pass = 0});
+  EXPECT_EQ(write_drop_table(table, *written), 1U);
 }
 
 }  // namespace
