@@ -1,6 +1,6 @@
 # 14501. What a router sends only to another replica than its owner is missed, with no report
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -18,8 +18,8 @@ The owner sees no gap, because each collector's datagrams have numbers of their 
 
 ## Fix
 
-None. Replicas would have to compare the ports and sub-agents that they hear, as 0.9.2 did. Send all that a router measures to its owner.
+A replica that hears another's router asks the holder, through the register, which border ports of which sub-agents it hears. It reports `exporter_divided` for one that has brought it 20 samples, and that the holder has not listed for 3 s. The traffic is still not counted. See [the design](../routers-at-their-limits.md).
 
 ## Test
 
-`tests/open/cases/routers/part_sent_to_other_replica.py` is expected to fail.
+The tests of `WatchedPorts`, and `test_a_port_that_is_sent_only_to_another_replica_is_named_until_its_owner_gets_it` in tests/cluster/test_owners.py. The script that was expected to fail passes.

@@ -94,7 +94,7 @@ The replica's large steps came in `long_overload`. While nothing was saved it gr
 It stayed at 261 MiB for the 20 minutes between them. The checker reports that growth as a breach of its bound on memory under P10.
 
 The cause was read in the code, and fits those figures, but was not profiled. A router's owner with no grant keeps 32 bytes for each sample, and begins to sum them only past 131,072 datagrams. `KeptDatagrams::decide` and `ExporterGates::take_decided` then each copy them all.
-So it is bounded, but in datagrams and not in bytes, and the allocator keeps a part of the peak. A bound in bytes, and settling in parts, were not tried.
+So it is bounded, but in datagrams and not in bytes, and the allocator keeps a part of the peak. Both a bound in bytes and settling in parts came with [16409](16409-outage-takes-gigabytes.md). The soak was not run again, and the witness's growth is still not traced.
 
 ## Test
 

@@ -28,7 +28,9 @@ class Router:
             self.samples += 1
             frame = ethernet(udp(host, 123))
             record = struct.pack("!4I84s", 1, len(frame) + 4, 4, len(frame), frame)
-            head = struct.pack("!10I", self.samples, self.port, SAMPLING, self.samples * SAMPLING, 0, self.port, 2, 1, 1, len(record))
+            head = struct.pack(
+                "!10I", self.samples, self.port, SAMPLING, self.samples * SAMPLING, 0, self.port, 2, 1, 1, len(record)
+            )
             body += struct.pack("!2I", 1, len(head) + len(record)) + head + record
         self.datagrams += 1
         stamps = (self.datagrams, self.older_ms + ms - ms % self.grain_ms) if self.grain_ms else (0, 0)

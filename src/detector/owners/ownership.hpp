@@ -78,7 +78,8 @@ class Ownership {
   [[nodiscard]] bool is_to_be_lent(const Router& router, const RouterHolding& holding) const;
   void plan_as_holder(RouterHolding& holding, std::uint16_t wanted, const ExporterGate& gate, std::size_t& room,
                       Time now) const;
-  void plan_as_heir(OwnerTable& table, RouterHolding& holding, const Router& router, const ExporterGate& gate, Time now) const;
+  void plan_as_heir(OwnerTable& table, RouterHolding& holding, const Router& router, const ExporterGate& gate,
+                    Time now) const;
   /// Takes the new table, and notes who has passed routers on.
   void take(const Cell& cell);
   void follow(const Router& router, ExporterGate& gate, std::span<const std::size_t> places, bool is_current,

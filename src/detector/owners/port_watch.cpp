@@ -37,7 +37,8 @@ std::uint32_t digest_of(const Router& router, std::pair<std::uint64_t, std::uint
 void PortWatch::tell(Ports own) {
   std::ranges::sort(own);
   const Buffer bytes = serialize(Listing{.ports = std::move(own)});
-  const std::string value = bytes.size() <= kMaxCellBytes ? std::string(bytes.begin(), bytes.end()) : std::string(kNoListing);
+  const std::string value =
+      bytes.size() <= kMaxCellBytes ? std::string(bytes.begin(), bytes.end()) : std::string(kNoListing);
   const auto answer = [&](const Cell& cell) {
     return cell.value.empty() || cell.value == value ? std::nullopt : std::optional(value);
   };
@@ -62,7 +63,8 @@ std::optional<PortWatch::Ports> PortWatch::ask(std::uint16_t holder) {
 std::map<std::string, UncountedPort> PortWatch::step(const std::map<Sender, std::uint16_t>& holders) {
   const auto other_holder = [&](const Router& router, const ExporterGate& gate) {
     const auto found = holders.find(router.senders.front());
-    const bool is_other = gate.state() == ExporterGate::State::kOthers && found != holders.end() && found->second != id_;
+    const bool is_other =
+        gate.state() == ExporterGate::State::kOthers && found != holders.end() && found->second != id_;
     return is_other && !gate.ports->all.empty() ? std::optional(found->second) : std::nullopt;
   };
   Ports own;

@@ -64,10 +64,11 @@ class RouterReport {
                       router.name, router.owner));
     } else if (const auto port = known_->uncounted.find(router.name); port != known_->uncounted.end()) {
       weaken("exporter_divided",
-             fmt::format("The exporter {} sends samples of its port {} here, as {} {}, which its owner, replica {}, does "
-                         "not get. They are not counted. Have it send all that it measures to its owner.",
-                         router.name, port->second.port, router.protocol() == ExportProtocol::kSflow ? "sub-agent" : "domain",
-                         port->second.part, port->second.holder));
+             fmt::format(
+                 "The exporter {} sends samples of its port {} here, as {} {}, which its owner, replica {}, does "
+                 "not get. They are not counted. Have it send all that it measures to its owner.",
+                 router.name, port->second.port, router.protocol() == ExportProtocol::kSflow ? "sub-agent" : "domain",
+                 port->second.part, port->second.holder));
     } else if (gate.state == State::kForcing) {
       note(
           fmt::format("The exporter {} is being taken from a replica that does not answer. It raises alerts, but "

@@ -119,10 +119,15 @@ void FlowExporter::count(const FlowMessage& message, const RouterDatagram& deliv
     const bool needs_name = is_spare || !flows.unread.empty();
     const std::uint64_t name = needs_name ? name_of_datagram(delivery.bytes) : 0;
     if (is_spare && header.version != kNetflow5) {
-      keep_spare(message, {.origin = flows.origin, .came = delivery.arrival, .name = name}, delivery.ticket.may_inherit);
+      keep_spare(message, {.origin = flows.origin, .came = delivery.arrival, .name = name},
+                 delivery.ticket.may_inherit);
     }
     is_copy = count_or_keep(
-        flows, {.origin = flows.origin, .came = delivery.arrival, .ticket = counter_->checked(delivery.ticket, copies, now), .name = name},
+        flows,
+        {.origin = flows.origin,
+         .came = delivery.arrival,
+         .ticket = counter_->checked(delivery.ticket, copies, now),
+         .name = name},
         [&](const FlowRecord& record) { return date(record, sent, domain, now); }, now, tally);
   }
   counter_->senders().note({address, flows.origin.session->id, header.domain, port}, is_copy, patience(), now);
@@ -304,7 +309,8 @@ void FlowExporter::close(TrafficTally& tally) {
 
 void FlowExporter::give_up(const Waiting& waiting, TrafficTally& tally) const {
   // Its router may have moved since this replica undertook to count it.
-  if (const std::optional<Fate> fate = waiting.ticket.present_fate(); fate ? fate != Fate::kOthers : counter_->is_own()) {
+  if (const std::optional<Fate> fate = waiting.ticket.present_fate();
+      fate ? fate != Fate::kOthers : counter_->is_own()) {
     tally.counters().without_template += waiting.sets.size();
     tally.counters().without_rate += waiting.records.size();
   }
@@ -339,7 +345,8 @@ void FlowExporter::follow_estate(Time now, TrafficTally& tally) {
     inherit(gate->estate.inherited, now, tally);
   }
   // The router has gone to another replica, and no template will come here.
-  if (gate != nullptr && gate->state() == ExporterGate::State::kOthers && datagrams_.quiet_for(now) > router_->silent_after) {
+  if (gate != nullptr && gate->state() == ExporterGate::State::kOthers &&
+      datagrams_.quiet_for(now) > router_->silent_after) {
     close(tally);
   }
 }

@@ -42,9 +42,13 @@ void FlowSenders::note(const Name& name, bool is_copy, Duration patience, Time n
 void FlowSenders::sweep(const Address& address, Duration patience, Time now) {
   const auto is_replaced = [&](const One& old) {
     const Time since = now - old.traffic.quiet_for(now) - kSuccessorOverlaps;
-    const auto next = newest_ < since ? all_.end() : std::ranges::find_if(all_, [&](const auto& entry) {
-      return entry.second.began >= since && !has_paused(entry.second.traffic, patience, now);
-    });
+    const auto next =
+        newest_ < since ? all_.end()
+                        : std::ranges::find_if(
+                              all_,
+                              [&](const auto& entry) {
+                                return entry.second.began >= since && !has_paused(entry.second.traffic, patience, now);
+                              });
     return next != all_.end() && std::exchange(next->second.began, std::nullopt);
   };
   for (auto next = all_.lower_bound({address, 0}); next != all_.end() && next->first.first == address;) {

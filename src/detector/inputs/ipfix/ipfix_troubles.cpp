@@ -11,7 +11,8 @@ namespace tallycast::detector {
 
 void FlowExporter::add_losses(Time now, const AddTrouble& add) const {
   // A router that sends nothing at all is reported by its listener.
-  if (traffic_.overdue(now) && traffic_.quiet_for(now) > patience() && datagrams_.quiet_for(now) <= router_->silent_after) {
+  if (traffic_.overdue(now) && traffic_.quiet_for(now) > patience() &&
+      datagrams_.quiet_for(now) <= router_->silent_after) {
     add("ipfix_silent", "sends only templates and options. Turn its export on for its ports.", true);
   } else if (const auto stopped = counter_->senders().stopped(address_.value_or(Address{}), patience(), now)) {
     add("ipfix_silent",

@@ -32,7 +32,8 @@ constexpr std::uint32_t kUsualHeaderBytes = 128;
 constexpr std::uint32_t kWrappingBytes = 128;
 
 /// True if the same sample has come by another way, and not again because its agent or port has restarted its numbers.
-bool is_copy(std::uint64_t hash, const CopyStamp& stamp, std::optional<Time> restarted, RouterCopies& copies, Time now) {
+bool is_copy(std::uint64_t hash, const CopyStamp& stamp, std::optional<Time> restarted, RouterCopies& copies,
+             Time now) {
   const std::optional<CopyStamp> first = copies.samples.exchange(hash, stamp, now);
   if (!first || first->arrived < restarted) {
     return false;
@@ -88,8 +89,8 @@ void SflowExporter::doubt_moves(Time now) {
   }
 }
 
-void SflowExporter::count(SflowArrival arrival, const DatagramTicket& given, RouterCopies& copies, Time now, Unwrapper& unwrapper,
-                          TrafficTally& tally) {
+void SflowExporter::count(SflowArrival arrival, const DatagramTicket& given, RouterCopies& copies, Time now,
+                          Unwrapper& unwrapper, TrafficTally& tally) {
   SflowDatagram& datagram = arrival.datagram;
   find_run(arrival, now);
   Run& run = runs_.front();
@@ -167,7 +168,8 @@ bool SflowExporter::follow_sample(Run& run, FlowSample& sample, bool is_overtake
   const SflowPort::News news = port.add(sample, is_overtaken, now);
   if (is_overtaken) {
     run.awaited_packets -= std::min<std::uint64_t>(run.awaited_packets, sample.rate);
-  } else if (const std::uint64_t gaps = std::exchange(port.gaps, run.sequence.skips()); gaps != port.gaps && gaps >= run.others_gaps) {
+  } else if (const std::uint64_t gaps = std::exchange(port.gaps, run.sequence.skips());
+             gaps != port.gaps && gaps >= run.others_gaps) {
     run.awaited_packets += std::uint64_t{news.skipped} * sample.rate;
   }
   if (news.drops != 0) {
@@ -299,7 +301,8 @@ void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<In
   const auto exceeds_pool = [now](const Run& run) {
     return std::ranges::any_of(run.ports, [now](const auto& port) { return port.second.exceeds().at(now); });
   };
-  if (!counter_->declared().sampling_overrules && counter_->declared().samples == Samples::kArrivals && std::ranges::any_of(runs_, exceeds_pool)) {
+  if (!counter_->declared().sampling_overrules && counter_->declared().samples == Samples::kArrivals &&
+      std::ranges::any_of(runs_, exceeds_pool)) {
     add(kMisdeclared,
         "sends more samples than its sample pool and its rate allow, so rates may read too high, and harmless hosts "
         R"(can be banned. If it samples both ways, write samples = "both" in its [[exporter]]. If its rate is wrong, )"

@@ -32,7 +32,8 @@ SflowPort::News SflowPort::add(const FlowSample& sample, bool is_overtaken, Time
     drops_stated_.note(now);
   }
   if (!is_overtaken) {
-    const std::uint32_t skipped = sample.sequence - std::exchange(in_order_, sample.sequence).value_or(sample.sequence) - 1;
+    const std::uint32_t skipped =
+        sample.sequence - std::exchange(in_order_, sample.sequence).value_or(sample.sequence) - 1;
     news.skipped = skipped < kLargestPortGap ? skipped : 0;
     follow_pool(sample, now);
   } else if (round_) {

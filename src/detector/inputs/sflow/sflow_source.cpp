@@ -128,8 +128,8 @@ class SflowSource final : public DecodingSource<SflowRouter> {
       ++tally.counters().duplicates;
       part->note_copy(now);
     } else {
-      part->count({std::move(*datagram), delivery.sender, hash, delivery.arrival, inputs != 0}, delivery.ticket, copies, now,
-                  unwrapper(), tally);
+      part->count({std::move(*datagram), delivery.sender, hash, delivery.arrival, inputs != 0}, delivery.ticket, copies,
+                  now, unwrapper(), tally);
     }
     return true;
   }

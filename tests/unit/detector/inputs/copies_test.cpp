@@ -37,8 +37,9 @@ class TwoAddresses : public Flows {
     for (std::uint64_t sent = 0; sent < records;) {
       std::ranges::for_each(flows, [&](auto& one) { one.packets = 1000 + ++sent; });
       const Buffer bytes = busy.datagram(now, {busy.templates(), busy.records(flows)});
-      at.count(parse_ipfix(bytes).value(), {bytes, {from.senders[0].from, 9}, now, from, {.fate = Fate::kOthers, .signals = false}},
-               now, meter.tally());
+      at.count(parse_ipfix(bytes).value(),
+               {bytes, {from.senders[0].from, 9}, now, from, {.fate = Fate::kOthers, .signals = false}}, now,
+               meter.tally());
     }
   }
   void send_apart(const std::vector<FlowRouter::Part>& parts) { take_at(second, apart.datagram(now, parts), now); }
@@ -71,7 +72,8 @@ TEST_F(TwoAddresses, ThatSendMoreThanCanBeRememberedAreNamedAndBanNobody) {
   }
   EXPECT_EQ(packets(), 25U);
   EXPECT_EQ(evidence(now), 0U);
-  EXPECT_THAT(troubles(now), testing::Contains(testing::Field(&InputTrouble::sentence, testing::HasSubstr("count twice"))));
+  EXPECT_THAT(troubles(now),
+              testing::Contains(testing::Field(&InputTrouble::sentence, testing::HasSubstr("count twice"))));
 }
 
 TEST_F(TwoAddresses, RecordsThatWaitedUntilTheirCopiesWereForgottenAreLeftOutAndReported) {
@@ -91,7 +93,8 @@ TEST_F(TwoAddresses, RecordsThatWaitedUntilTheirCopiesWereForgottenAreLeftOutAnd
 class SeveralSenders : public TwoAddresses {
  protected:
   /// For 40 s, the first address sends from these ports, and the second as well or not. Gives the causes of both.
-  std::vector<std::string_view> play(std::initializer_list<std::uint16_t> ports, bool has_second, bool is_copy = false) {
+  std::vector<std::string_view> play(std::initializer_list<std::uint16_t> ports, bool has_second,
+                                     bool is_copy = false) {
     for (int nth = 0; nth < 40; ++nth) {
       now += 1s;
       for (const std::uint16_t one : ports) {

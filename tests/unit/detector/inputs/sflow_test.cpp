@@ -363,7 +363,8 @@ TEST_F(SflowExport, NamesAnExporterThatSendsTwiceTheSamplesOfItsPool) {
   for (std::uint32_t number = 1; number < 2000; ++number) {
     after(2ms, {datagram({counted_sample(number, 5 * number)})});
   }
-  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("exporter_misdeclared: The sFlow exporter edge sends more")));
+  EXPECT_THAT(troubles_of(*source),
+              ElementsAre(StartsWith("exporter_misdeclared: The sFlow exporter edge sends more")));
 }
 
 TEST_F(SflowExport, NamesAnExporterThatCapsItsSamplesWithoutCountingDrops) {
