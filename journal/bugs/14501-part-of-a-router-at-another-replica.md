@@ -18,7 +18,7 @@ The owner sees no gap, because each collector's datagrams have numbers of their 
 
 ## Fix
 
-A replica that hears another's router asks the holder, through the register, which border ports of which sub-agents it hears. It reports `exporter_divided` for one that has brought it 20 samples, and that the holder has not listed for 3 s. The traffic is still not counted. See [the design](../routers-at-their-limits.md).
+A replica that hears another's router asks the holder, through the register, which border ports of which sub-agents it hears. It reports `exporter_divided` for one that has brought it three samples, and that the holder has not listed for 3 s. The traffic is still not counted. See [the design](../routers-at-their-limits.md).
 
 ## Test
 

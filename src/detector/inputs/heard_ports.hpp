@@ -19,6 +19,8 @@ struct HeardPort {
 };
 
 struct HeardPorts {
+  /// A part, as in DatagramMark, and a port.
+  using Name = std::pair<std::uint64_t, std::uint32_t>;
   static constexpr std::size_t kMost = 4096;
 
   void note(std::uint64_t part, std::uint32_t port, Time now) {
@@ -29,8 +31,8 @@ struct HeardPorts {
     }
   }
 
-  /// By part, as in DatagramMark, and port. Whoever reads it removes those that have gone quiet.
-  absl::flat_hash_map<std::pair<std::uint64_t, std::uint32_t>, HeardPort> all;
+  /// Whoever reads it removes those that have gone quiet.
+  absl::flat_hash_map<Name, HeardPort> all;
 };
 
 }  // namespace tallycast::detector

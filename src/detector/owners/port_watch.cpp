@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "detector/inputs/pulse.hpp"
 #include "protocol/wire/bytes.hpp"
 
 namespace tallycast::detector {
@@ -13,6 +12,8 @@ namespace {
 
 /// A holder that has had a port's samples for so long has listed it.
 constexpr Duration kListingTakes = kPathsDiffer + std::chrono::seconds(1);
+/// Fewer may have been lost on their way to the holder.
+constexpr std::uint64_t kTellingSamples = 3;
 /// All that a question has, and an answer that would not fit.
 constexpr std::string_view kNoListing = "?";
 
@@ -26,10 +27,27 @@ struct Listing {
 std::string ports_cell(std::uint16_t holder) { return fmt::format("routers/ports/{}", holder); }
 
 /// The same in every process.
-std::uint32_t digest_of(const Router& router, std::pair<std::uint64_t, std::uint32_t> port) {
+std::uint32_t digest_of(const Router& router, HeardPorts::Name port) {
   const auto& [from, agent] = router.senders.front();
   const std::uint64_t sender = Address::ipv6(from.hash(), agent.value_or(from).hash()).hash();
   return static_cast<std::uint32_t>(Address::ipv6(sender + port.first, port.second).hash());
+}
+
+void list_ports(const Router& router, const HeardPorts& ports, std::vector<std::uint32_t>& digests) {
+  for (const auto& [port, heard] : ports.all) {
+    digests.push_back(digest_of(router, port));
+  }
+}
+
+/// One that has long been heard here, and is not in its holder's listing.
+std::optional<HeardPorts::Name> find_unlisted(const Router& router, HeardPorts& ports,
+                                              const std::optional<std::vector<std::uint32_t>>& listed, Time asked) {
+  std::optional<HeardPorts::Name> found;
+  for (auto& [port, heard] : ports.all) {
+    heard.samples = !listed || std::ranges::binary_search(*listed, digest_of(router, port)) ? 0 : heard.samples;
+    found = heard.samples >= kTellingSamples && asked - heard.first > kListingTakes ? port : found;
+  }
+  return found;
 }
 
 }  // namespace
@@ -63,26 +81,22 @@ std::optional<PortWatch::Ports> PortWatch::ask(std::uint16_t holder) {
 std::map<std::string, UncountedPort> PortWatch::step(const std::map<Sender, std::uint16_t>& holders) {
   const auto other_holder = [&](const Router& router, const ExporterGate& gate) {
     const auto found = holders.find(router.senders.front());
-    const bool is_other =
-        gate.state() == ExporterGate::State::kOthers && found != holders.end() && found->second != id_;
-    return is_other && !gate.ports->all.empty() ? std::optional(found->second) : std::nullopt;
+    const bool is_other = gate.state() == ExporterGate::State::kOthers && found != holders.end();
+    return is_other && !gate.ports->all.empty() ? found->second : id_;
   };
   Ports own;
   bool holds_any = false;
   std::map<std::uint16_t, std::optional<Ports>> listings;
   Time asked;
   host_->with_gates([&](ExporterGates& gates, RevisionId, Time now) {
-    asked = now;
+    asked = now - shard_->travel();
     gates.each([&](const Router& router, ExporterGate& gate) {
       absl::erase_if(gate.ports->all, [&](const auto& one) { return now - one.second.last > router.silent_after; });
-      if (const std::optional<std::uint16_t> holder = other_holder(router, gate)) {
-        listings[*holder];
-        return;
-      }
       holds_any = holds_any || (gate.is_counted_here() && gates.is_contested());
-      for (auto& [port, heard] : gate.ports->all) {
-        own.push_back(digest_of(router, port));
-        heard.samples = 0;
+      if (const std::uint16_t holder = other_holder(router, gate); holder != id_) {
+        listings[holder];
+      } else {
+        list_ports(router, *gate.ports, own);
       }
     });
   });
@@ -95,16 +109,9 @@ std::map<std::string, UncountedPort> PortWatch::step(const std::map<Sender, std:
   std::map<std::string, UncountedPort> found;
   host_->with_gates([&](ExporterGates& gates, RevisionId, Time) {
     gates.each([&](const Router& router, ExporterGate& gate) {
-      const std::optional<std::uint16_t> holder = other_holder(router, gate);
-      const std::optional<Ports>& listed = listings[holder.value_or(id_)];
-      if (!holder || !listed) {
-        return;
-      }
-      for (auto& [port, heard] : gate.ports->all) {
-        heard.samples = std::ranges::binary_search(*listed, digest_of(router, port)) ? 0 : heard.samples;
-        if (heard.samples >= kEnoughToJudge && asked - heard.first > kListingTakes + shard_->travel()) {
-          found[router.name] = {*holder, static_cast<std::uint32_t>(port.first), port.second};
-        }
+      const std::uint16_t holder = other_holder(router, gate);
+      if (const auto port = find_unlisted(router, *gate.ports, listings[holder], asked)) {
+        found[router.name] = {holder, static_cast<std::uint32_t>(port->first), port->second};
       }
     });
   });
