@@ -42,10 +42,13 @@ class RouterReport {
                       "template or rate when it left its owner. Have it repeat those more often.",
                       gate.lost_sets, router.name));
     }
-    const bool is_silent = now_ - gate.heard.value_or(gate.expected) > router.silent_after;
-    if (!router.measuring.has_border()) {
-      return;
+    if (router.measuring.has_border()) {
+      add_state(router, gate, holder);
     }
+  }
+
+  void add_state(const Router& router, const Standing& gate, const std::uint16_t* holder) {
+    const bool is_silent = now_ - gate.heard.value_or(gate.expected) > router.silent_after;
     if (gate.is_counted_here() && is_silent) {
       weaken(router.protocol() == ExportProtocol::kSflow ? "sflow_silent" : "ipfix_silent",
              fmt::format("The exporter {} {}. Check it, and the path from it. If it now sends to another replica, make "

@@ -39,7 +39,7 @@ class SflowExporter {
   /// For a datagram whose bytes have come before.
   void note_copy(Time now);
   /// Counts the samples that have not come by another way.
-  void count(SflowArrival arrival, const DatagramTicket& ticket, RouterCopies& copies, Time now, Unwrapper& unwrapper,
+  void count(SflowArrival arrival, const DatagramTicket& given, RouterCopies& copies, Time now, Unwrapper& unwrapper,
              TrafficTally& tally);
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, TrafficTally& tally);
