@@ -353,6 +353,11 @@ class DividedPrefix : public PrefixMaps {
     writer = node();
     ASSERT_EQ(change(*writer, {{.prefix = whole}}), kDone);
   }
+  /// It may still be writing its cache.
+  void TearDown() override {
+    writer.reset();
+    PrefixMaps::TearDown();
+  }
   static bool is_tracked(const PrefixTable& table) {
     return table.longest_match(nth(2).address()) && table.longest_match(nth(3).address());
   }
@@ -397,6 +402,21 @@ TEST_F(DividedPrefix, IsRetiredWhileTheOtherShardIsDownAtANodeThatHasItsParts) {
   ASSERT_EQ(change(*writer, {division.back()}), kDone);
   EXPECT_TRUE(reader->follow(0, kLimit));
   EXPECT_EQ(reader->table()->retired_keys(), 1U);
+}
+
+TEST_F(DividedPrefix, CanBeDividedAgainAfterARestoreOfEitherShard) {
+  const std::array backups{registers[0].back_up(), registers[1].back_up()};
+  ASSERT_EQ(change(*writer, division), kDone);
+  for (std::size_t shard = 0; shard < backups.size(); ++shard) {
+    registers.at(shard).restore(backups.at(shard));
+    writer = node();
+    ASSERT_TRUE(follow(*writer));
+    EXPECT_EQ(writer->table()->changes(), shard == 0 ? 3U : 2U);
+    EXPECT_EQ(change(*writer, division), kDone);
+    const auto reader = node();
+    ASSERT_TRUE(follow(*reader));
+    EXPECT_TRUE(is_tracked(*reader->table()) && reader->table()->retired(Key{1}));
+  }
 }
 
 TEST_F(DividedPrefix, IsJoinedAgainWithNoGap) {
