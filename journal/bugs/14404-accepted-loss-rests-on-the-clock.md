@@ -17,8 +17,11 @@ An operator meets this only on new hosts whose clocks are behind the founding or
 
 ## Fix
 
-The new generation is also past the founding, which the cluster file gives. A clock that is behind a later restore still needs a second `accept-loss`.
+The new generation is also past the founding, which the cluster file gives. That left a clock that is behind a later restore. So the command now sends its own clock and the generation of its folder's revision, and the new one is past those too.
+
+If the workstation's clock is behind the restore as well, and no node with a mark runs, a second `accept-loss` is still needed. The witnesses then meet a mark of a later generation than their own.
+That is just what they would meet if their folders had missed a real later history, in which case they must stop.
 
 ## Test
 
-That test, which has lost its sleep again.
+That test, which has lost its sleep again, and `test_an_accepted_loss_follows_a_restore_though_the_new_hosts_clocks_are_behind`.

@@ -133,8 +133,13 @@ struct Acceptance {
 /// Prints what the shard's witnesses will do.
 void accept_in(const detector::Settings& settings, std::size_t shard, bool may_give_up, Acceptance& outcome) {
   const Witnesses witnesses(settings, shard * kWitnesses, kWitnesses);
-  const std::vector<HttpAnswer> answers = witnesses.ask(
-      {.path = may_give_up ? "/v1/accept-loss" : "/v1/excuse-replicas", .method = detector::Method::kPost});
+  // Witnesses on new hosts have only their clocks to tell them that the new history is the latest.
+  const std::uint64_t after = std::max<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1s,
+                                                      detector::FolderNote::read(settings).revision.id().generation);
+  const std::vector<HttpAnswer> answers =
+      witnesses.ask({.path = may_give_up ? "/v1/accept-loss" : "/v1/excuse-replicas",
+                     .query = {{"after", std::to_string(after)}},
+                     .method = detector::Method::kPost});
   const auto says = [&answers](std::string_view wait, bool accepted) {
     return std::ranges::any_of(answers, [&](const HttpAnswer& answer) {
       // Release 0.9.0 does not say what it has accepted.

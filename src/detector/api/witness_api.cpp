@@ -6,6 +6,7 @@
 
 #include "detector/api/counts_request.hpp"
 #include "detector/config/json.hpp"
+#include "detector/prefixes/text.hpp"
 #include "runtime/api/recovery.hpp"
 
 namespace tallycast::detector {
@@ -37,12 +38,19 @@ class Preparation {
 };
 
 HttpResponse go_on(Node& witness, bool may_give_up, const Request& request) {
-  request.allow_only({});
+  // Routers' grants keep a generation in 32 bits.
+  constexpr unsigned kLatestGeneration = 4'000'000'000;
+  request.allow_only({"after"});
   require_no_body(request);
+  const std::vector<std::string_view> named = request.values("after");
+  const std::optional<unsigned> after = named.empty() ? 0 : parse_number(named.front());
+  if (!after || *after > kLatestGeneration) {
+    throw HttpError(http_status::kMalformed, "after must be a Unix time in seconds");
+  }
   constexpr std::array kWaits{"nothing", "replicas", "updates", "folders"};
   const WitnessStanding::Wait wait = standing_of(witness).waits_for;
   const bool gives_up = may_give_up && wait > WitnessStanding::Wait::kReplicas;
-  const bool accepted = gives_up ? witness.accept_loss() : excuse_replicas(witness);
+  const bool accepted = gives_up ? accept_loss_after(witness, *after) : excuse_replicas(witness);
   return HttpResponse::json({{"accepted", accepted}, {"waits_for", kWaits.at(raw(wait))}});
 }
 

@@ -26,6 +26,10 @@ WitnessStanding standing_of(const Node& witness) {
           dynamic_cast<WitnessDriver&>(driver_of(witness)).has_copied_folder()};
 }
 
+bool accept_loss_after(const Node& witness, std::uint64_t generation) {
+  return dynamic_cast<WitnessDriver&>(driver_of(witness)).accept_loss(generation + 1);
+}
+
 bool excuse_replicas(const Node& witness) {
   const auto held = driver_of(witness).lock();
   return machine_of(witness).excuse_replicas();

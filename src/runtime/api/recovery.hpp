@@ -29,8 +29,10 @@ struct WitnessStanding {
   bool is_copy = false;
 };
 
-/// These three are only for a witness.
+/// These four are only for a witness.
 WitnessStanding standing_of(const Node& witness);
+/// As Node::accept_loss(). The new history follows that generation, whatever this host's clock says.
+bool accept_loss_after(const Node& witness, std::uint64_t generation);
 /// As Node::accept_loss(), but it never gives anything up.
 bool excuse_replicas(const Node& witness);
 /// How far it has each stream, saved or not.

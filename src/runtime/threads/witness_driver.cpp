@@ -90,10 +90,10 @@ NodeStatus WitnessDriver::status() {
   return status;
 }
 
-bool WitnessDriver::accept_loss() {
+bool WitnessDriver::accept_loss(std::uint64_t least_unix_s) {
   const auto held = lock();
   const auto unix_s = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
-  return machine_.accept_loss(static_cast<std::uint64_t>(unix_s), Clock::now());
+  return machine_.accept_loss(std::max(static_cast<std::uint64_t>(unix_s), least_unix_s), Clock::now());
 }
 
 void TestHooks::watch_sums(Node& node, std::function<void(const UpdateId&, bool is_summed)> sees) {

@@ -22,8 +22,8 @@ class WitnessDriver final : public Driver {
   /// Null unless the witness serves sums.
   [[nodiscard]] SumsThread* sums() { return sums_.get(); }
   NodeStatus status() override;
-  /// See Node::accept_loss().
-  bool accept_loss();
+  /// See Node::accept_loss(). The new history is dated no earlier than `least_unix_s`.
+  bool accept_loss(std::uint64_t least_unix_s = 0);
   /// As in FileDisk.
   [[nodiscard]] bool has_copied_folder() const { return disk_.is_copy(); }
 
