@@ -69,11 +69,14 @@ Sources find_sources(const detector::Client& client, Role role, std::uint8_t sha
       }
     }
   }
+  std::vector<NodeName> silent;
   for (std::size_t index = 0; role == Role::kReplica && sources.empty() && index < nodes.size(); ++index) {
-    if (!answers[index].ok() && listens(nodes[index].in(client.cluster()))) {
-      throw Error(fmt::format("{} may hold the only copy of totals, and does not give them ({}). Mend it or stop it",
-                              nodes[index].in_full(client.cluster()), answers[index].error()));
-    }
+    silent.insert(silent.end(), answers[index].ok() ? 0 : 1, nodes[index]);
+  }
+  if (const std::optional<NodeName> node = first_listener(client.cluster(), silent)) {
+    throw Error(fmt::format("{} may hold the only copy of totals, and does not give them ({}). Mend it or stop it",
+                            node->in_full(client.cluster()),
+                            answers[std::ranges::find(nodes, *node) - nodes.begin()].error()));
   }
   std::ranges::stable_sort(sources, std::greater(), &Source::saved_ms);
   return sources;

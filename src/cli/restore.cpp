@@ -154,6 +154,12 @@ class Restore {
       tell("No answer came from {}. Restart any of those that runs, or the witnesses will refuse it.\n",
            all_of(silent));
     }
+    if (!silent.empty() && stopped_.empty() && !witnesses_get_ready()) {
+      tell(
+          "Nothing is saved yet, as the witnesses wait until they have heard half of the replicas. Start those, or go "
+          "on "
+          "without them by `tallycast accept-loss`.\n");
+    }
   }
 
  private:
@@ -340,7 +346,12 @@ class Restore {
               failed.insert(failed.end(), told.ok() ? 0 : 1, node);
               return told.ok();
             });
-    for (const Time limit = Clock::now() + patience; !nodes.empty() && Clock::now() < limit;) {
+    const Time began = Clock::now();
+    for (bool has_told = false; !nodes.empty() && Clock::now() < began + patience;) {
+      if (Clock::now() > began + kRestartPatience && !std::exchange(has_told, true)) {
+        warn("Still waiting for {} to start again. If that lasts, look at the logs and the disks there.\n",
+             all_of(nodes));
+      }
       std::this_thread::sleep_for(kRestorePause);
       keep_if(call_of(calls::kHoldings, Json::object(), kRestoreCallLimit),
               [](NodeName /*node*/, const HttpAnswer& state) { return state.body.value("restarting", true); });
@@ -358,6 +369,20 @@ class Restore {
           fail({&witness, 1});
         }
         std::this_thread::sleep_for(kRestorePause);
+      }
+    }
+  }
+
+  /// False if they still wait for replicas after a moment.
+  [[nodiscard]] bool witnesses_get_ready() const {
+    const auto waits = [](const HttpAnswer& answer) {
+      return answer.body.value("folder", Json::object()).value("needs_replicas", false);
+    };
+    const auto is_ready = [](const HttpAnswer& answer) { return !answer.body.value("shards", Json::array()).empty(); };
+    for (const Time limit = Clock::now() + kRestartPatience / 2;; std::this_thread::sleep_for(kRestorePause)) {
+      const auto answers = client_.ask_all(running_, call_of(calls::kHoldings, Json::object(), kRestoreCallLimit));
+      if (std::ranges::all_of(answers, is_ready) || Clock::now() > limit) {
+        return std::ranges::none_of(answers, waits);
       }
     }
   }

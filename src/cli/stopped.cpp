@@ -67,9 +67,23 @@ void require_closed_ports(const detector::Settings& settings, bool assumes_stopp
   }
 }
 
-bool listens(const NodeSpec& node) {
-  return !node.http.empty() &&
-         PortProbe(HostPort::parse(node.http).socket_address(), SOCK_STREAM).outcome(std::chrono::seconds(1)) == 0;
+std::optional<NodeName> first_listener(const Cluster& cluster, std::span<const NodeName> nodes) {
+  // A silent host takes the whole second, and each probe takes a descriptor.
+  constexpr std::size_t kProbesAtOnce = 256;
+  while (!nodes.empty()) {
+    std::vector<std::pair<NodeName, PortProbe>> probes;
+    for (; !nodes.empty() && probes.size() < kProbesAtOnce; nodes = nodes.subspan(1)) {
+      if (const std::string& http = nodes.front().in(cluster).http; !http.empty()) {
+        probes.emplace_back(nodes.front(), PortProbe(HostPort::parse(http).socket_address(), SOCK_STREAM));
+      }
+    }
+    for (const Time end = Clock::now() + std::chrono::seconds(1); const auto& [node, probe] : probes) {
+      if (probe.outcome(std::chrono::ceil<std::chrono::milliseconds>(std::max(end - Clock::now(), Duration{}))) == 0) {
+        return node;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 bool is_stopped_here(const NodeSpec& node) {

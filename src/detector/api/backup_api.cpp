@@ -87,6 +87,7 @@ Json BackupApi::holdings(const Json& /*call*/) {
                         {"backup", standing.history.describe().backup},
                         {"generation", standing.history.generation},
                         {"is_lost", standing.is_lost},
+                        {"needs_replicas", standing.waits_for == WitnessStanding::Wait::kReplicas},
                         {"knows_of_loss", standing.waits_for > WitnessStanding::Wait::kReplicas}};
   }
   return answer;
