@@ -1,4 +1,4 @@
-# 20602. Once an accepted variable's keys have counts, the witnesses lack the memory for a backup, or exit
+# 20602. Once an accepted variable's keys have counts, the witnesses lack the memory for a backup
 
 Status: open
 
@@ -11,13 +11,13 @@ A model as tester, in [the outside check of the core](../runs/outside-check-core
 docs/library.md says that a key takes up to 112 bytes at a witness, and that a growth is refused if a node lacks that memory. The figure is meant to include the copies for a backup.
 
 Limit each witness to 1 GiB of data. Grow a variable for as long as that is accepted, which is to 11 million keys, and give every key a count.
-`backup` then fails with "no node can give the totals", and `std::bad_alloc` from each of the three witnesses. It showed in 3 of 3 runs, and once more with an aggregator and 4.7 million keys. The witnesses go on saving. With counts at only the last keys, the backup works.
+`backup` then fails with "no node can give the totals", and `std::bad_alloc` from each of the three witnesses. It showed in 4 of 4 runs, and once more with an aggregator and 4.7 million keys. The witnesses go on saving. With counts at only the last keys, the backup works.
 
-The same shortage can end a witness. These cases have no script:
+The same shortage can end witnesses, as in [20604](20604-refill-ends-other-witnesses.md). These two further cases have no script:
 
 - Each witness had 2 GiB and `witness_retain_bytes` of 16 MiB, and 32 million keys were accepted. An embedded replica added a count to each in rising order, as fast as it could. Witness 0 exited for lack of memory, in 2 of 2 runs.
   In the run where it was started again, witness 1 then exited too. Over HTTP, with the last key first and about half of the pace, no witness exited in one run.
-- With 1 GiB, 11 million keys and counts near 2^61, all witnesses were restarted, and a second later one got an empty folder. **Both others exited,** in one run. With no restart before it, the empty one was refilled, in 2 of 2.
+- With an aggregator, no limit and counts at all of 2^26 keys, the witnesses grew from 103 bytes a key to between 116 and 147 while one replica restarted, in one run.
 
 Under a control group's limit the kernel would end the witness in place of the failed allocation, and `backup` asks the three in turn. That was not tried.
 

@@ -12,15 +12,17 @@ docs/library.md says that a growth is refused if a node is known to lack the mem
 
 Limit each witness to 2.5 GiB of data, as `LimitDATA` or `ulimit -d` does. Run `variables add big --keys 20000000`, which succeeds, and publish one count to its last key.
 
-Two witnesses exit with "This node has run out of memory", and the cluster does not come back when they are started again. Every publish gets 503, and a variable cannot shrink. It showed in 2 of 2 runs, and in two more with 2.75 GiB and 42 million keys.
+Two witnesses exit with "This node has run out of memory", and the cluster does not come back when they are started again. Every publish gets 503, and a variable cannot shrink. It showed in 2 of 2 runs, and witnesses also exited in two with 2.75 GiB and 42 million keys.
 With the lower limit of 1.5 GiB the same steps work.
+
+No variable has to grow. In a cluster with an aggregator and 2 million keys, one to three witnesses exited as they started under 2.44 or 2.5 GiB, in 3 of 3 runs. Under 1 GiB they ran, and used about 560 MiB.
 
 ## Cause
 
 It was read in the code, and `pmap` shows the mapping. `real_time_heap::Membership` maps a writable region of 2 GiB, of which a witness used under 1 MiB. A limit on data or on addresses counts all of it.
 Under a limit of about 2 GiB the mapping fails, and the node does without it. Above that it succeeds, and leaves only the rest. `key_room` in src/runtime/threads/driver.cpp still counts on the whole limit.
 
-Replicas, switches and aggregators map the same region. So any node whose limit is a little over 2 GiB should have far less memory than one with 1 GiB, even if no variable grows. That was not tried.
+Packaged replicas, switches and aggregators map the same region. They were not tried under such a limit.
 
 ## Fix
 

@@ -12,7 +12,7 @@ from nodes import Cluster, isolated, sleep, until
 from saving_steps import CONTROL, verdict
 
 CAP = ["prlimit", f"--data={1 << 30}"]
-STEP, AT_ONCE, BYTES = 1_000_000, 10_000, 100_000_000
+STEP, AT_ONCE = 1_000_000, 10_000
 
 
 def grow(c):
@@ -24,8 +24,8 @@ def grow(c):
     return keys
 
 
-def count(c, first):
-    items = (f'{{"key":{k},"bytes":{BYTES + k},"packets":{BYTES // 700 + k}}}' for k in range(first, first + AT_ONCE))
+def count(c, first, size):
+    items = (f'{{"key":{k},"bytes":{size + k},"packets":{size // 700 + k}}}' for k in range(first, first + AT_ONCE))
     body = '{"counts":[' + ",".join(items) + "]}"
 
     def is_taken():
@@ -38,7 +38,8 @@ def count(c, first):
     assert until(is_taken, 10), "a publish was refused"
 
 
-def main(root):
+def filled_cluster(root, size):
+    """Gives the cluster and the number of keys, each of which has about `size` bytes."""
     c = Cluster(root, replicas=2)
     witnesses = c.nodes("witness")
     c.start(*witnesses, before=CAP)
@@ -46,10 +47,15 @@ def main(root):
     assert c.ready(seconds=20), c.cli("status")
     keys = grow(c)
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(lambda first: count(c, first), range(keys - AT_ONCE if CONTROL else 0, keys, AT_ONCE)))
+        list(pool.map(lambda first: count(c, first, size), range(keys - AT_ONCE if CONTROL else 0, keys, AT_ONCE)))
     # The images of the last checkpoints are freed meanwhile.
     sleep(6)
     assert c.ready(), c.cli("status")
+    return c, keys
+
+
+def main(root):
+    c, keys = filled_cluster(root, 100_000_000)
     status, text = c.cli("backup", root / "backup")
     return verdict(status != 0, f"expected a backup of the {keys} accepted keys; got {status}: {text!r}")
 
