@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/fast/rates/frames.hpp"
+#include "protocol/fast/signal/target.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -104,6 +105,26 @@ TEST(RateSender, MetersNameARiseAlikeOnlyIfAReplicaWouldTreatItAlike) {
                           name_with([](Case& one) { ++one.report.digest; }),
                           name_with([](Case& one) { one.cluster.key.front() = ~one.cluster.key.front(); })};
   EXPECT_EQ(std::set(names.begin(), names.end()).size(), names.size());
+}
+
+TEST(RateSender, EachSwitchCarriesListsOfKeysAndOfTargets) {
+  Cluster cluster = rig::small_cluster();
+  cluster.switches.resize(2);
+  cluster.aggregators.resize(1);
+  rig::Peer peer(cluster, node_id(Role::kAggregator, 0));
+  const FastLink link(peer.context, rig::kStart);
+  RateSender sender(peer.context, link);
+  std::set<std::pair<NodeId, std::uint32_t>> carried;
+  for (const Time now : {rig::kStart, rig::kStart + 200ms}) {
+    sender.send({.variable = 0, .coverage = RateCoverage{}}, now);
+    sender.send({.variable = kTargetStream, .coverage = RateCoverage{}}, now);
+    sender.poll(now);
+    for (const rig::Datagram& datagram : peer.take()) {
+      const Bytes part = parse<RatesFrame>(datagram.frame().body()).value().part;
+      carried.emplace(datagram.to, rates::decode(part, now).value().variable);
+    }
+  }
+  EXPECT_EQ(carried.size(), 4U);
 }
 
 }  // namespace

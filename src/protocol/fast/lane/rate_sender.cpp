@@ -100,8 +100,7 @@ void RateSender::send(const RateReport& report, Time now) {
       transmit(parts, Kind::kRatesLater, ++presents_made_, now);
     }
   } else if (report.coverage || report.survey) {
-    lists_made_ += report.coverage ? 1 : 0;
-    lists_.push(parts_of(report, lists_made_, now));
+    lists_.push(parts_of(report, lists_made_[report.variable] += report.coverage ? 1 : 0, now));
   } else if (RateReport& waiting = rises_[report.variable].waiting; waiting.peaks.empty()) {
     waiting = report;
   } else {
@@ -163,8 +162,10 @@ Time RateSender::send_burst(Queue& queue, Time now) {
     for (; burst.size() < queue.burst && !queue.parts.empty(); queue.parts.pop_front()) {
       burst.push_back(std::move(queue.parts.front()));
     }
-    if (const std::optional<std::size_t> list_number = burst.front().list_number) {
-      transmit(burst, Kind::kRatesLater, *list_number, now);
+    if (burst.front().list_number) {
+      for (const Part& part : burst) {
+        transmit({&part, 1}, Kind::kRatesLater, part.list_number.value_or(0), now);
+      }
     } else {
       transmit(burst, Kind::kRates, 0, now);
       transmit(burst, Kind::kRates, 1, now);

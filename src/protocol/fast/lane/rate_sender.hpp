@@ -68,7 +68,8 @@ class RateSender {
   Queue news_{.burst = 32, .pause = std::chrono::microseconds(500)};
   Queue lists_{.burst = 16, .pause = std::chrono::milliseconds(2)};
   Time repeat_due_ = kNever;
-  std::size_t lists_made_ = 0;
+  /// By variable, since each must reach a replica that hears only one side.
+  std::map<std::uint32_t, std::size_t> lists_made_;
   /// Present rates that keep changing must leave the switches' pace to the rises.
   Budget present_news_{50, 24};
   std::size_t presents_made_ = 0;
