@@ -102,9 +102,15 @@ RegionSurvey::State RegionSurvey::state_of(RegionId id) const {
   const auto has_own_fault = [&](const auto& other) {
     return !is_far(other) || regions_[other.first].misses(other.first);
   };
-  const bool is_alone =
-      std::ranges::none_of(region.hears, is_far_and_heard) && !std::ranges::all_of(region.hears, has_own_fault);
-  return is_alone ? State::kCutOff : State::kReady;
+  // A region with no core of its own lives by another's, which is then not alone.
+  const auto lives_by_it = [&](RegionId other) {
+    const Region& guest = regions_[other];
+    return !guest.hears.contains(other) && guest.hears.contains(id) && !guest.misses(id);
+  };
+  const bool has_core = region.hears.contains(id) || region.hears.empty();
+  const bool is_excused =
+      has_core && (std::ranges::all_of(region.hears, has_own_fault) || std::ranges::any_of(ids(), lives_by_it));
+  return std::ranges::any_of(region.hears, is_far_and_heard) || is_excused ? State::kReady : State::kCutOff;
 }
 
 bool RegionSurvey::is_heard(RegionId id) const {

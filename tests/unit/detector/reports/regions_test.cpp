@@ -49,6 +49,7 @@ class RegionsInStatus : public testing::Test {
     }
     std::vector<std::string> nearest(kRegionNames.begin(), kRegionNames.end());
     const auto steps_to = [&](const std::string& other) { return std::abs(other[0] - own[0]); };
+    std::erase_if(nearest, std::not_fn(has_core));
     std::ranges::stable_sort(nearest, {}, steps_to);
     std::vector<RegionStatus>& regions = report.status.regions;
     for (const std::string& other : nearest) {
@@ -83,6 +84,7 @@ class RegionsInStatus : public testing::Test {
   Duration step = 100ms;
   Duration age = 600ms;
   std::function<bool(const std::string&, const std::string&)> hears = [](auto&&, auto&&) { return true; };
+  std::function<bool(const std::string&)> has_core = [](auto&&) { return true; };
   std::function<bool(NodeName)> is_silent = [](NodeName) { return false; };
 };
 
@@ -120,6 +122,24 @@ TEST_F(RegionsInStatus, ALostCoreSaysWhereItsReplicasHaveTurned) {
   is_silent = [this](NodeName node) { return node.role == Role::kSwitch && node.in(cluster).region == "d"; };
   EXPECT_THAT(problems(), ElementsAre(AllOf(StartsWith("d: The core is lost"), HasSubstr("(100 to c)")),
                                       StartsWith("switch 6, switch 7: No answer.")));
+}
+
+TEST_F(RegionsInStatus, ARegionThatAnotherReachesIsNotCalledCutOff) {
+  // The third and the fourth have only ingresses, which use the second's core. The first is frozen.
+  cluster.switches.resize(4);
+  cluster.aggregators.resize(4);
+  has_core = [](const std::string& region) { return region < "c"; };
+  is_silent = [this](NodeName node) { return node.in(cluster).region == "a"; };
+  hears = [](const std::string& /*one*/, const std::string& other) { return other != "a"; };
+  EXPECT_THAT(problems(), ElementsAre(StartsWith("a: Cut off or down")));
+}
+
+TEST_F(RegionsInStatus, ARegionThatHearsNoCoreIsNotCalledReady) {
+  cluster.switches.resize(6);
+  cluster.aggregators.resize(6);
+  has_core = [](const std::string& region) { return region != "d"; };
+  hears = [](auto&&, auto&&) { return false; };
+  EXPECT_EQ(health()["regions"][3]["state"], "cut_off");
 }
 
 TEST_F(RegionsInStatus, NodesThatAreAllDownAreNoCut) {
