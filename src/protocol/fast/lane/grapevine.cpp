@@ -41,6 +41,7 @@ void Grapevine::merge(const Rumour& other, Time now) {
   if (first_told_ && rumour_ != before) {
     // Those who follow the rumour take the first number that they hear to be rising, and so have acted already.
     const bool is_learning = now < *first_told_ + kLearning && !has_agreed_;
+    was_idle_ = now - took_routers_ >= kActedOn;
     revised_ = rumour_.revision != before.revision ? now : revised_;
     if (rumour_.stand_ins != before.stand_ins) {
       stand_ins_.note(!is_learning || before.stand_ins == 0, now);
@@ -60,13 +61,19 @@ void Grapevine::hear(const Rumour& heard, Time now) {
 }
 
 std::optional<Rumour> Grapevine::exchange(const Rumour& own, Time now) {
+  is_followed_ = true;
   merge(own, now);
   return now - told_ <= timers::kFastSilence ? std::optional(rumour_) : std::nullopt;
 }
 
 Topic Grapevine::mark(Time now) const {
+  const bool is_meter = role_of(context_->self) == Role::kAggregator;
+  return Topic{is_meter || is_followed_ ? own_mark(is_meter, now) : 0};
+}
+
+std::uint32_t Grapevine::own_mark(bool is_of_meter, Time now) const {
   if (!first_told_) {
-    return {};
+    return 0;
   }
   // Nodes never have the same value of a number that is rising.
   std::uint64_t hash = 0;
@@ -76,9 +83,9 @@ Topic Grapevine::mark(Time now) const {
     hash ^= hash >> 32U;
   }
   const Time changed = std::max({revised_, stand_ins_.began, forcings_.began});
-  const bool is_acted_on = now - changed >= kActedOn;
-  return Topic{static_cast<std::uint32_t>(hash << kMarkFlags) | kIsTold | (is_acted_on ? kIsActedOn : 0) |
-               (now - told_ >= kRiseLasts ? kHearsNothing : 0)};
+  const bool is_acted_on = now - changed >= kActedOn || (is_of_meter && was_idle_);
+  return static_cast<std::uint32_t>(hash << kMarkFlags) | kIsTold | (is_acted_on ? kIsActedOn : 0) |
+         (now - told_ >= kRiseLasts ? kHearsNothing : 0);
 }
 
 bool Grapevine::admits(const Frame& frame, Time now) {
@@ -93,11 +100,12 @@ bool Grapevine::admits(const Frame& frame, Time now) {
   const bool is_admitted = now <= sender.admitted_until || (!is_meter && now <= of_region);
 
   const std::uint32_t theirs = raw(frame.topic());
-  const std::uint32_t own = raw(mark(now));
+  const std::uint32_t own = own_mark(true, now);
   const bool agrees =
       own != 0 && theirs >> kMarkFlags == own >> kMarkFlags && (is_admitted || (theirs & own & kIsActedOn) != 0);
   // A deaf replica has silenced itself, and its Hellos have by then told this side what it knows.
   const bool is_harmless = !is_meter && (theirs & kHearsNothing) != 0 && (is_admitted || now - sender.came >= kActedOn);
+  took_routers_ = theirs != 0 && !is_harmless && (agrees || is_admitted) ? now : took_routers_;
   if (theirs == 0 || agrees || is_harmless) {
     has_agreed_ = has_agreed_ || agrees;
     sender.admitted_until = now + kSpreads;

@@ -107,8 +107,10 @@ void FastLane::on_signal(const Frame& frame, Time now) {
   // Its age rests on the clocks at both ends.
   common.error += std::chrono::microseconds(signal_.clock.error_us);
   const SignalArrival arrival = arrival_of(frame, common, now);
-  // A signal of another era could be of any age.
-  if (!signal_.clock.end.local(arrival.common) || !link_.grapevine().admits(frame, now)) {
+  // A signal of another era could be of any age, and one that has waited out a pause says nothing of the rumour.
+  const std::optional<Time> ended = signal_.clock.end.local(arrival.common);
+  if (!ended || (frame.topic() != Topic{} && now - *ended > timers::kLatenessShown) ||
+      !link_.grapevine().admits(frame, now)) {
     return;
   }
   for (SignalSink* const meter : meters_) {
