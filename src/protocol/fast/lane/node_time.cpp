@@ -124,8 +124,14 @@ bool NodeTime::is_stranded(const Reckoning& time) const {
   return time.term > 0 && time.keeper == ended_keeper_ && !is_sure(time.line);
 }
 
-void NodeTime::note_step(const CommonTime& before, Duration span, Time now) {
+void NodeTime::note_step(const CommonTime& held, Duration span, Time now) {
+  // A node that has given up its host's clock has no time for a moment, which must not hide the step.
+  const CommonTime before = held.basis != ClockBasis::kNone ? held : last_held_;
   const CommonTime after = common(now);
+  if (after.basis == ClockBasis::kNone) {
+    return;
+  }
+  last_held_ = after;
   const Duration step = std::chrono::abs(after.offset - before.offset);
   const Duration foretold = before.error + after.error + kMostClockError;
   if (before.basis == ClockBasis::kNone || before.era != after.era) {
@@ -136,7 +142,10 @@ void NodeTime::note_step(const CommonTime& before, Duration span, Time now) {
     // The lines before and after may each be off by their span. Whoever has misjudged a path greets often.
     // Meters see who still follows an old keeper, and so need only hear of a step to a new one.
     const Duration stated_for = step <= foretold + span ? 3 * timers::kDoubtfulBeat : timers::kFastSilence;
-    step_shared_at_ = std::max(step_shared_at_, now + (before.keeper != after.keeper ? timers::kFastBeat : stated_for));
+    // After a step back, what the others dated before they followed lies that far ahead.
+    const Duration relived = std::clamp(before.offset - after.offset, Duration{}, timers::kTooOld);
+    step_shared_at_ =
+        std::max(step_shared_at_, now + (before.keeper != after.keeper ? timers::kFastBeat : stated_for + relived));
   }
 }
 

@@ -40,7 +40,7 @@ class NodeTime {
   /// Whether the paths that the time has come by are long, and have not been so for long.
   bool may_be_queue(Duration span, Time now);
   /// The others may have the same step still to take, and their errors do not show it. So this node's signals do.
-  void note_step(const CommonTime& before, Duration span, Time now);
+  void note_step(const CommonTime& held, Duration span, Time now);
 
   Context* context_;
   std::span<const FastSource> switches_;
@@ -56,6 +56,7 @@ class NodeTime {
   Duration step_{};
   Time step_shared_at_ = kLongAgo;
   bool has_stepped_ = false;
+  CommonTime last_held_;
   Time settled_at_ = kNever;
 };
 
