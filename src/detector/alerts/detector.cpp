@@ -319,6 +319,13 @@ MeteredSums Detector::metered(std::uint64_t alert) const {
   return hold([&] { return book_.copy(alert).metered; });
 }
 
+Time Detector::proved_to(Time now) const {
+  const Held held(*this);
+  const RuleTable* const targets = view_.table->of_targets();
+  return std::min(view_.outlook.proved_to(*view_.table, now),
+                  view_.of_targets && targets != nullptr ? view_.of_targets->proved_to(*targets, now) : Time::max());
+}
+
 std::vector<Alert> Detector::ended_alerts() const {
   const Held held(*this);
   std::vector<Alert> alerts;

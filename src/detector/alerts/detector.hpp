@@ -128,6 +128,8 @@ class Detector final {
   [[nodiscard]] std::optional<Heard> heard(Time now) const {
     return hold([&] { return view_.outlook.heard(*view_.table, now); });
   }
+  /// As Outlook::proved_to, for keys and targets together.
+  [[nodiscard]] Time proved_to(Time now) const;
   /// The last kEndedAlertsKept, in the order that they ended.
   [[nodiscard]] std::vector<Alert> ended_alerts() const;
 

@@ -52,9 +52,10 @@ std::string describe(const SomeReplicas& some, const Outlook::Namer& name) {
   if (some.named.empty()) {
     return fmt::format("{} of the ingresses", some.count);
   }
-  const std::string named =
-      name.replicas ? name.replicas(some.named) : fmt::format("replica {}", fmt::join(some.named, ", "));
-  return some.count > some.named.size() ? fmt::format("{} ingresses, among them {}", some.count, named) : named;
+  std::vector<std::uint16_t> first = some.named;
+  first.resize(std::min(first.size(), SomeReplicas::kMostNamed));
+  const std::string named = name.replicas ? name.replicas(first) : fmt::format("replica {}", fmt::join(first, ", "));
+  return some.count > first.size() ? fmt::format("{} ingresses, among them {}", some.count, named) : named;
 }
 
 std::string describe(std::uint64_t regions, const Outlook::Namer& name) {
@@ -93,8 +94,8 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
   if (health.silent.count > 0) {
     status.weaken(
         "silent_ingress",
-        fmt::format("Some or all counts are not heard in time from {}, so floods that enter there may be missed. "
-                    "If it runs, its own status says why.{}",
+        fmt::format("Some or all counts are not heard in time from {}, or were not within the last window, so floods "
+                    "that enter there may be missed. If it runs, its own status says why.{}",
                     describe(health.silent, name),
                     health.lacked != 0 ? " Nothing at all is heard from " + describe(health.lacked, name) + "." : ""),
         Counts{});
@@ -269,8 +270,9 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
                              const Coarseness& expected) const {
   const Source* const source = best(rules, now);
   if (source == nullptr || !source->coverage.current_to) {
-    // A node that is not ready says so itself.
+    // A node that is not ready says so itself, and one that still awaits its first list is not.
     if (!status.ready || now - started_ <= kPatience) {
+      status.ready = false;
       return;
     }
     if (source != nullptr) {
@@ -312,6 +314,11 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
                   "may be flagged late. Raise the limits if this is ordinary traffic.",
                   source->coverage.floor < kNoFloor ? std::optional(excess(rules, pressure)) : std::nullopt);
   }
+}
+
+Time Outlook::proved_to(const RuleTable& rules, Time now) const {
+  const Source* const source = best(rules, now);
+  return source != nullptr ? source->coverage.made : Time::max();
 }
 
 std::optional<Heard> Outlook::heard(const RuleTable& rules, Time now) const {

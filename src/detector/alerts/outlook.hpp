@@ -34,8 +34,10 @@ class Outlook {
   /// had yet.
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now,
                       const Coarseness& expected = {}) const;
+  /// When the best source's latest list was made, or Time::max() with none. It proves nothing of any later time.
+  [[nodiscard]] Time proved_to(const RuleTable& rules, Time now) const;
   [[nodiscard]] bool has_lists(const RuleTable& rules, Time now) const { return best(rules, now) != nullptr; }
-  /// By the best source. Empty if that hears nobody, or more ingresses are blind than it names.
+  /// By the best source. Empty if that hears nobody, or cannot tell which ingresses are blind.
   [[nodiscard]] std::optional<Heard> heard(const RuleTable& rules, Time now) const;
   /// By the latest list of that meter.
   [[nodiscard]] bool hears_signals(std::uint16_t source) const;

@@ -15,6 +15,8 @@ constexpr Duration kStuck = 2s;
 constexpr Duration kIdlePace = 500ms;
 /// Blindness must show within 2 s, and may begin just after a report.
 constexpr Duration kReportLasts = 1500ms;
+/// A report may rest on a list that was old already.
+constexpr Duration kProofLasts = 1900ms;
 constexpr std::string_view kStalled = "stalled";
 
 NodeReport as_stalled(NodeReport report) {
@@ -54,7 +56,7 @@ std::shared_ptr<const NodeReport> Monitor::latest() const {
 std::shared_ptr<const NodeReport> Monitor::last() const {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<const NodeReport> report = latest_;
-  const bool is_current = Clock::now() - taken_ < kReportLasts;
+  const bool is_current = Clock::now() < expires_;
   lock.unlock();
   return is_current ? report : std::make_shared<const NodeReport>(as_stalled(*report));
 }
@@ -66,9 +68,9 @@ bool Monitor::is_stuck() const {
 
 bool Monitor::sample() {
   auto report = std::make_shared<NodeReport>(report_());
-  // Only this thread changes `taken_`. Nobody may have asked during a stall, and floods may have passed in it.
+  // Only this thread changes `expires_`. Nobody may have asked during a stall, and floods may have passed in it.
   const Time now = Clock::now();
-  stalled_at_ = ready_ && now - taken_ >= kReportLasts ? now : stalled_at_;
+  stalled_at_ = ready_ && now >= expires_ ? now : stalled_at_;
   if (stalled_at_ && now - *stalled_at_ <= kLapseKept) {
     report->lapses.push_back({kStalled, true, now - *stalled_at_});
   }
@@ -77,6 +79,7 @@ bool Monitor::sample() {
     const std::scoped_lock lock(mutex_);
     latest_ = report;
     taken_ = now;
+    expires_ = std::min(now + kReportLasts, std::min(report->proved_to, now) + kProofLasts);
     is_wanted_ = false;
     changed_.notify_all();
   }
@@ -100,7 +103,9 @@ void Monitor::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     // A replica that is cut off waits a second for its witnesses in each report, and is not stalled for that.
     const Time began = Clock::now();
-    const Duration pace = sample() ? std::max(kIdlePace - (Clock::now() - began), kReadyPace) : kStartingPace;
+    const Duration pace = sample()
+                              ? std::max(std::min(began + kIdlePace, expires_ - kIdlePace) - Clock::now(), kReadyPace)
+                              : kStartingPace;
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, stop, pace, [this] { return is_wanted_; });
   }

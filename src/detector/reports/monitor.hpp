@@ -29,7 +29,8 @@ class Monitor {
  public:
   Monitor(NodeName name, std::function<NodeReport()> report);
 
-  /// A report that has grown too old to speak for the present says that the node is stalled, and so blind.
+  /// A report that has grown too old to speak for the present, or whose proof of sight has, says
+  /// that the node is stalled, and so blind.
   [[nodiscard]] std::shared_ptr<const NodeReport> latest() const;
   /// It asks for no new one, so it may be half a second old.
   [[nodiscard]] std::shared_ptr<const NodeReport> last() const;
@@ -49,6 +50,7 @@ class Monitor {
   mutable std::condition_variable_any changed_;
   std::shared_ptr<const NodeReport> latest_;
   Time taken_;
+  Time expires_;
   std::optional<Time> stalled_at_;
   mutable bool is_wanted_ = false;
   std::jthread thread_;

@@ -53,10 +53,12 @@ struct NodeReport {
   /// The rest is for replicas and aggregators.
   std::optional<Freshness> freshness;
   std::optional<Loaded> loaded;
-  /// It has a detector, so the next three apply.
+  /// It has a detector, so the next four apply.
   bool detects = false;
   /// The rate from which a flood is sure to be flagged, with zero for no limit. Empty if the node is blind.
   std::optional<Rate> sure;
+  /// The date of the list that this rests on.
+  Time proved_to = Time::max();
   std::vector<FloodSeries> floods;
   std::vector<Lapse> lapses;
   /// The sFlow exporters that a replica hears, with their owners.

@@ -32,5 +32,12 @@ TEST(Monitor, ANodeThatStandsStillIsBlindWithinTwoSecondsAndUntilItGoesOn) {
   EXPECT_THAT(to_prometheus(*monitor.latest(), false), HasSubstr(R"(cause="stalled",state="blind"})"));
 }
 
+TEST(Monitor, ANewReportClaimsNoSightOnAnOldProof) {
+  const Monitor monitor({Role::kReplica, 0}, [] {
+    return NodeReport{.status = {.ready = true}, .detects = true, .sure = Rate{1e9}, .proved_to = Clock::now() - 2s};
+  });
+  EXPECT_EQ(detection_json(*monitor.latest()).at("state"), "blind");
+}
+
 }  // namespace
 }  // namespace tallycast::detector
