@@ -207,15 +207,17 @@ struct BriefPeak {
   Time calm_from = Time::min();
 };
 
-/// Some replicas, of which only the first few are named.
+/// Some replicas. A report from another node may name only the first kMostNamed, unless it says that it names all.
 struct SomeReplicas {
   static constexpr std::size_t kMostNamed = 16;
   std::uint16_t count = 0;
+  /// In order.
   std::vector<std::uint16_t> named;
 
   void add(std::uint16_t replica) {
-    if (++count <= kMostNamed) {
-      named.push_back(replica);
+    if (const auto place = std::ranges::lower_bound(named, replica); place == named.end() || *place != replica) {
+      named.insert(place, replica);
+      ++count;
     }
   }
 };
@@ -225,7 +227,8 @@ struct SignalHealth {
   /// The share of all ticks that did not come, or of one replica's if it loses far more than the rest. After a burst of
   /// loss it is at least the share of a flood that one window may have lacked.
   double loss = 0;
-  /// Nothing has come from these for 300 ms, or nothing in time, so their traffic is in no rate.
+  /// Nothing has come from these for 300 ms, or nothing in time, or a window still lacks some of their traffic. All are
+  /// named, as they are in `blind` and `doubted`.
   SomeReplicas silent;
   /// The traffic of these went unseen for long enough to delay a flag, or with gaps. `delay` is the longest such time.
   SomeReplicas late;
@@ -252,6 +255,11 @@ struct SignalHealth {
   /// As in RatePeak: the regions of which nothing is heard, and those whose meters have other limits than this one.
   std::uint64_t lacked = 0;
   std::uint64_t differing = 0;
+  /// Any amount of the traffic of these may be missing from the list's rates, up to `doubted_to`. The last of them
+  /// came to be doubted at `doubted_from`. A low rate proves nothing of a flood that enters there.
+  SomeReplicas doubted;
+  Time doubted_from;
+  Time doubted_to;
 };
 
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.

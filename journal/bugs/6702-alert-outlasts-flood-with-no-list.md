@@ -1,6 +1,6 @@
 # 6702. An alert outlasts its flood while the list is full or nothing is heard
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -31,3 +31,8 @@ What is left is blindness, which is reported: no meter is heard, or the flood is
 
 The argument holds while no meter is heard. For a flood that is too small for a full list it shows only that the fix is dear, since a meter could go on reviewing the cells that it has flagged. So that half is a limit of this design and no impossibility.
 That half therefore stays open, with no script. It needs over 131,072 listed prefixes, is reported, and holds no ban.
+
+## Since doubt has a date
+
+A full list is now a [doubt](../doubt-is-not-calm.md), and an alert that it lacks for a hold time ends as having lost sight of its flood. The rule for floods of twice the floor is gone, since it called them calm with no proof.
+`AlertBook.AFullListEndsAnAlertAsCalmOnlyIfItWouldShowAnyFlood` replaces its test. An alert still stays while no meter is heard at all, as the manual says.

@@ -304,7 +304,8 @@ std::string render_alerts(const Json& answer, const Cluster& cluster) {
   constexpr std::ptrdiff_t kRegionsColumn = 6;
   Rows rows{{"PREFIX", "STATE", "STARTED", "PEAK", "LIMIT", "RULE", "LARGEST INGRESS", "VICTIM"}};
   for (const Json& alert : answer.at("alerts")) {
-    const std::string state = alert.at("active") == true ? "ACTIVE" : "ended";
+    const char* const ending = alert.value("lost_sight", false) ? "lost sight" : "ended";
+    const std::string state = alert.at("active") == true ? "ACTIVE" : ending;
     rows.push_back({alert.at("prefix").is_null() ? "(sum)" : alert.at("prefix").get<std::string>(),
                     state + (alert.at("fresh") == true ? "" : " (stale)"), alert.at("started"),
                     describe_rate(alert.at("peak")), describe_rate(alert.at("limit")),

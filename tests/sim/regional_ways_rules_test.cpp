@@ -1,4 +1,6 @@
 // The ways that signals, sums and rises take on a map, and the time that they are dated by.
+#include <ranges>
+
 #include "protocol/nodes/ticker.hpp"
 #include "sim/watched.hpp"
 
@@ -703,6 +705,82 @@ TEST_P(RegionalWaysRules, AReplicaThatWasLateInfersNoLoss) {
   sim.run_for(100ms);
   EXPECT_TRUE(sim.hosts.replica(kR0).has_flagged(kVictim));
   insist(needless == 0, "it takes the repeats, or rates from more switches", "P10");
+}
+
+TEST_P(RegionalWaysRules, AFloodIsAddedUpThoughOneOfItsIngressesUsesAnotherRegionsCore) {
+  ThreeRegions sim;
+  const std::set core{kS0, kS1};
+  sim.world.fabric.drop((from({kR1}) & to(core)) | (from(core) & to({kR1})));
+  sim.run_for(1s);
+  const Key key = sim.attack(kHome);
+  sim.run_for(400ms);
+  for (const RegionId region : {kHome, kNear, kFar}) {
+    sim.require_flagged(key, region);
+  }
+  sim.move_a_crowd_between(kR0, kR1);
+}
+
+TEST_P(RegionalWaysRules, ARevisionDuringAnOutageDelaysNoFlagAfterIt) {
+  for (const bool has_routers : {false, true}) {
+    Plan plan = with_sums(small_plan(3), 2);
+    plan.seed = GetParam();
+    Watched sim(std::move(plan));
+    sim.service.trust_all(kNever);
+    const auto revise = [&](std::uint64_t revision) {
+      has_routers ? declare_routers(sim, revision) : void(exchange(sim, kR0, {.revision = revision}));
+      sim.run_for(3s);
+    };
+    revise(1);
+    const Fabric::RuleId outage = sim.fabric.drop(to({kS0, kS1}));
+    sim.run_for(2s);
+    revise(2);
+    sim.fabric.lift(outage);
+    sim.run_for(200ms);
+    sim.flood_through(kR1, kVictim, 4, 100ms);
+    sim.run_for(50ms);
+    insist(sim.hosts.replica(kR2).has_flagged(kVictim), "the meters wait for a rumour that concerns no ingress");
+  }
+}
+
+TEST_P(RegionalWaysRules, ClocksThatAllStepBackRaiseNoFalseFlag) {
+  for (const Duration step : {240ms, 250ms, 260ms, 270ms, 280ms, 290ms}) {
+    ThreeRegions sim;
+    for (const NodeId node : sim.hosts.nodes()) {
+      sim.world.host_clocks.of(node).ahead -= step;
+    }
+    const Key key{kFloodKeys - 1};
+    for (std::size_t turn = 0; turn < 30; ++turn, sim.run_for(31ms)) {
+      sim.attack({replica_id(turn % kInRegion)}, 0.89, 31ms, key);
+    }
+    sim.run_for(1s);
+    sim.require_flags(sim.attack(kHome), kHome, sim.prompt(kHome, kHome));
+  }
+}
+
+TEST_P(RegionalWaysRules, ARegionWithNoIngressIsHeard) {
+  ThreeRegions sim([](Cluster& cluster) {
+    std::ranges::for_each(cluster.replicas | std::views::drop(2 * kInRegion), [](NodeSpec& it) { it.region = "near"; });
+  });
+  const NodeStatus status = sim.hosts.process(kA0).status();
+  insist(std::ranges::all_of(status.regions, &RegionStatus::heard), "a sound region is called cut off", "P9");
+}
+
+TEST_P(RegionalWaysRules, SumsThatAreThinnedForAnotherKeeperAreReported) {
+  ThreeRegions sim;
+  for (const NodeId node : sim.hosts.nodes()) {
+    sim.world.host_clocks.of(node).synchronised = sim.region_of(node) != kFar;
+  }
+  const Fabric::RuleId cut = sim.world.fabric.drop(sim.crossing() & [&sim](const Packet& one) {
+    return sim.region_of(one.from) == kFar || sim.region_of(one.to) == kFar;
+  });
+  sim.run_for(5s);
+  sim.world.fabric.lift(cut);
+  sim.run_for(500ms);
+  const Key key = sim.attack(sim.nodes(kNear, Role::kReplica), 2.5, 100ms);
+  const NodeId far = sim.nodes(kFar, Role::kReplica).front();
+  sim.run_for(500ms);
+  ASSERT_FALSE(sim.hosts.replica(far).has_flagged(key));
+  insist(sim.says(far, "The clocks of replica 0, 1, 2, 3, 4, 5"), "the thinned regions are not named", "P9");
 }
 
 }  // namespace

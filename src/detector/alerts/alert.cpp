@@ -26,6 +26,20 @@ void IngressLoads::add(std::span<const IngressShare> shares, double load) {
   total_ = total;
 }
 
+double IngressLoads::share_of(std::span<const std::uint16_t> replicas) const {
+  double sum = 0;
+  for (const auto& [replica, load] : loads_) {
+    sum += std::ranges::binary_search(replicas, replica) ? load : 0;
+  }
+  return total_ > 0 ? sum / total_ : 0;
+}
+
+double IngressLoads::unnamed() const {
+  double sum = 0;
+  std::ranges::for_each(loads_, [&sum](const IngressShare& one) { sum += one.share; });
+  return total_ > 0 ? 1 - (sum / total_) : 1;
+}
+
 std::vector<IngressShare> IngressLoads::shares() const {
   constexpr std::size_t kMostShown = 5;
   std::vector<IngressShare> largest(total_ > 0 ? std::min(loads_.size(), kMostShown) : 0);

@@ -25,6 +25,9 @@ class IngressLoads {
   /// What the shares leave of the load came through ingresses that they do not name.
   void add(std::span<const IngressShare> shares, double load);
   [[nodiscard]] bool empty() const { return loads_.empty(); }
+  /// The share of the load that came through these, which are in order, and the share of no known ingress.
+  [[nodiscard]] double share_of(std::span<const std::uint16_t> replicas) const;
+  [[nodiscard]] double unnamed() const;
   /// As Alert::ingresses.
   [[nodiscard]] std::vector<IngressShare> shares() const;
 
@@ -85,6 +88,8 @@ struct Alert {
   /// Once it has ended: when the rate was last seen over the limit. That is long before the end if nothing was heard
   /// meanwhile.
   std::optional<Time> last_over;
+  /// It has ended with no proof that its flood has.
+  bool lost_sight = false;
   /// When it was raised: how long ago the newest traffic that the meter had seen passed, and whether that is fresh.
   bool fresh = false;
   std::optional<Duration> age;

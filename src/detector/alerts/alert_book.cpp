@@ -15,8 +15,8 @@ namespace {
 /// When the book is full, one alert in this many gives way, so that the search for the smallest is rare.
 constexpr std::size_t kEndedPart = 8;
 
-/// A meter looks at what passes a quarter of the limit, so it loses no flood while the cuts hide less than this.
-constexpr double kMostHidden = 0.6;
+/// The weakest flood that is promised a flag is still over its limit without this share.
+constexpr double kMinorCarriers = 0.05;
 
 /// Longer than the time between two lists, or between two looks of an actor.
 constexpr Duration kSumsLast = std::chrono::milliseconds(1500);
@@ -52,6 +52,17 @@ Alert AlertBook::Active::copy() const {
   Alert whole = alert;
   fill_in(whole);
   return whole;
+}
+
+// An ingress that was doubted before the flood began, and is not named, has had no part in its alert.
+bool AlertBook::Active::enters_by_doubted(const SignalHealth& health) const {
+  if (health.doubted.count == 0) {
+    return false;
+  }
+  IngressLoads first;
+  first.add(carried.empty() ? std::span(alert.ingresses) : std::span<const IngressShare>{}, 1);
+  const IngressLoads& loads = carried.empty() ? first : carried;
+  return loads.share_of(health.doubted.named) + (health.doubted_from >= began ? loads.unnamed() : 0) > kMinorCarriers;
 }
 
 Alert AlertBook::copy(std::uint64_t id) const {
@@ -138,8 +149,8 @@ bool AlertBook::take_list(const RateReport& report, const RateCoverage& coverage
       continue;
     }
     const Rate& metered = !listed && has_own_rules ? rule.limit : active.metered;
-    if (prove_calm(active, rule, metered, listed, report.source, coverage, rules.window(rule))) {
-      end(active, News::Kind::kCalm, coverage.current_to.value_or(now));
+    if (const auto why = judge_end(active, rule, metered, listed, report.source, coverage, rules.window(rule))) {
+      end(active, *why, coverage.current_to.value_or(now));
     }
   }
   return unflagged == 0 || !has_own_rules;
@@ -257,18 +268,12 @@ void AlertBook::update(Active& active, const BriefPeak& brief, std::uint16_t sou
   }
 }
 
-bool AlertBook::prove_calm(Active& active, const Rule& rule, const Rate& metered, const std::optional<Word>& listed,
-                           std::uint16_t source, const RateCoverage& coverage, Duration window) {
+std::optional<News::Kind> AlertBook::judge_end(Active& active, const Rule& rule, const Rate& metered,
+                                               const std::optional<Word>& listed, std::uint16_t source,
+                                               const RateCoverage& coverage, Duration window) {
   Calm& calm = active.calm_of(source);
-  // A list says nothing of rates under its floor, unless they may be over the meter's own limit. No alert can start
-  // there either, so one that a lower rule has raised ends there too.
-  // So does a flood that has fallen from well above the floor of a full list to under it.
-  const bool lists_all =
-      (coverage.floor < 1.01 * kRateFloor || coverage.floor < share_of(active.alert.peak, metered) / 2) &&
-      coverage.shortfall < kMostHidden;
-  if (coverage.made <= calm.to ||
-      !(lists_all || is_within(metered * (coverage.floor + coverage.shortfall), rule.limit))) {
-    return false;
+  if (coverage.made <= calm.to) {
+    return std::nullopt;
   }
   const auto joined = [&calm](Time begin) { return begin - kJoint <= calm.to ? std::min(calm.from, begin) : begin; };
   Time from = coverage.made;
@@ -280,17 +285,34 @@ bool AlertBook::prove_calm(Active& active, const Rule& rule, const Rate& metered
       share_of(*listed->rate, rule.limit) + share_of(metered * coverage.shortfall, rule.limit) <= 1) {
     from = std::min(from, joined(coverage.peaks_since));
   }
-  calm = {source, from, coverage.made};
+  calm.from = from;
+  calm.to = coverage.made;
+  const Time quiet_from = std::max(calm.from, active.calm_from);
+  // A list says nothing of rates under its floor. No alert can start there either, so one that a lower rule than the
+  // meter's has raised ends there too.
+  const bool is_whole = (coverage.floor < 1.01 * kRateFloor && coverage.shortfall < rates::kMostHidden) ||
+                        is_within(metered * (coverage.floor + coverage.shortfall), rule.limit);
+  if (!is_whole || active.enters_by_doubted(coverage.health)) {
+    const Time doubted_to = is_whole ? coverage.health.doubted_to : coverage.made;
+    calm.doubted_from = calm.doubted_to < quiet_from ? std::min(doubted_to, coverage.peaks_since) : calm.doubted_from;
+    calm.doubted_to = std::max(calm.doubted_to, doubted_to);
+  }
   // Windows that overlap the last one over the limit may be over it too, and are not looked at unless traffic comes.
-  // Nor does a list speak for a window that began before it.
-  return coverage.current_to >= std::max(calm.from, active.calm_from) + window + rule.hold + active.interval;
+  // Nor does a list speak for a window that began before it, or that holds a doubt.
+  const Duration wait = window + rule.hold + active.interval;
+  const Time heard_to = coverage.current_to.value_or(Time::min());
+  if (heard_to >= std::max(quiet_from, calm.doubted_to) + wait) {
+    return News::Kind::kCalm;
+  }
+  const bool doubt_lasts = std::min(heard_to, calm.doubted_to) >= std::max(quiet_from, calm.doubted_from) + wait;
+  return doubt_lasts ? std::optional(News::Kind::kLostSight) : std::nullopt;
 }
 
 void AlertBook::end(Active& active, News::Kind why, Time calm_to) {
   const bool was_ending = std::exchange(active.is_ending, true);
   ending_ += was_ending ? 0 : 1;
-  // News of calm may be refused.
-  if (!was_ending || why != News::Kind::kCalm) {
+  // Other news may be refused.
+  if (!was_ending || why == News::Kind::kGivenUp) {
     news_.push_back({why, active.copy(), calm_to});
   }
 }
@@ -311,6 +333,7 @@ void AlertBook::enter(const EndVerdict& ending) {
   active.fill_in(alert);
   alert.last_over = active.last_over;
   alert.ended = ending.at;
+  alert.lost_sight = ending.lost_sight;
   by_id_.erase(ending.id);
   active_.erase(alert.subject());
   show(alert);

@@ -63,6 +63,9 @@ class AlertBook {
     std::uint16_t source = 0;
     Time from = Time::min();
     Time to = Time::min();
+    /// Doubts have followed each other from the one to the other, with no sign of the flood and no proof between them.
+    Time doubted_from = Time::min();
+    Time doubted_to = Time::min();
   };
   /// Every source counts the same traffic, so an alert takes its sums from one at a time.
   struct Counter {
@@ -82,6 +85,8 @@ class AlertBook {
     /// Adds what `alert` lacks to a copy of it.
     void fill_in(Alert& whole) const;
     [[nodiscard]] Alert copy() const;
+    /// Whether much of its flood may come through an ingress that the list doubts.
+    [[nodiscard]] bool enters_by_doubted(const SignalHealth& health) const;
 
     Time last_over;
     /// As rates::calm_from.
@@ -118,9 +123,10 @@ class AlertBook {
   static void take_sum(Active& active, const RatePeak& peak, const RateReport& report);
   /// Goes through the alerts that a part of a list covers. Returns what enter() does.
   bool take_list(const RateReport& report, const RateCoverage& coverage, const RuleTable& rules, Time now);
-  /// `listed` is empty if the list lacks the subject. True if the alert's hold time is now proved calm.
-  static bool prove_calm(Active& active, const Rule& rule, const Rate& metered, const std::optional<Word>& listed,
-                         std::uint16_t source, const RateCoverage& coverage, Duration window);
+  /// `listed` is empty if the list lacks the subject. Returns why the alert should end, if it should.
+  static std::optional<News::Kind> judge_end(Active& active, const Rule& rule, const Rate& metered,
+                                             const std::optional<Word>& listed, std::uint16_t source,
+                                             const RateCoverage& coverage, Duration window);
   void end(Active& active, News::Kind why, Time calm_to);
   void end_smallest(Time now);
   void show(const Alert& alert) const;

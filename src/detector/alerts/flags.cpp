@@ -69,6 +69,7 @@ const Judgment& Flags::judge(const RateReport& report, const RuleTable& rules, d
     flags_.prefetch(WholeSubject::of(peak));
     just_ended_.prefetch(WholeSubject::of(peak));
   }
+  too_old_ = report.coverage ? timers::too_old_after(report.coverage->reach) : too_old_;
   judgment_ = {.ids = std::move(judgment_.ids)};
   judgment_.ids.clear();
   judgment_.ids.reserve(report.peaks.size());
@@ -89,7 +90,7 @@ const Judgment& Flags::judge(const RateReport& report, const RuleTable& rules, d
 // An aggregator that was paused reports floods that the others have reported, and that may have ended since.
 bool Flags::is_news(const RatePeak& peak, Time now) const {
   const auto ended = just_ended_.find(WholeSubject::of(peak));
-  return (options_.clock ? options_.clock() : now) - peak.at <= kOldPeak &&
+  return (options_.clock ? options_.clock() : now) - peak.at <= too_old_ &&
          (ended == just_ended_.end() || peak.at > ended->second);
 }
 
@@ -123,7 +124,7 @@ std::uint64_t Flags::take(const RatePeak& peak, const RateReport& report, const 
     return started_;
   }
   if (const auto ended = just_ended_.find(WholeSubject::of(peak));
-      bar == 1 && (ended == just_ended_.end() || (peak.at > ended->second && now - ended->second > kOldPeak))) {
+      bar == 1 && (ended == just_ended_.end() || (peak.at > ended->second && now - ended->second > too_old_))) {
     judgment_.missed = judgment_.missed || is_flood;
     judgment_.unflagged = std::max(judgment_.unflagged, peak.last_over);
   }
@@ -140,17 +141,18 @@ std::optional<EndVerdict> Flags::tell(News& news, Time now) {
     options_.on_proof(alert);
     return std::nullopt;
   }
-  if (news.kind == News::Kind::kCalm && found->second.last_over > alert.metered.last_over) {
+  if (news.kind != News::Kind::kGivenUp && found->second.last_over > alert.metered.last_over) {
     return EndVerdict{alert.id, found->second.last_over};
   }
   just_ended_[found->first] = news.calm_to;
   flags_.erase(found);
   alert.last_over = alert.metered.last_over;
   alert.ended = now;
+  alert.lost_sight = news.kind != News::Kind::kCalm;
   if (options_.on_alert) {
     options_.on_alert(alert);
   }
-  return EndVerdict{alert.id, now, true};
+  return EndVerdict{alert.id, now, true, alert.lost_sight};
 }
 
 }  // namespace tallycast::detector

@@ -11,12 +11,10 @@
 
 #include "detector/alerts/alert.hpp"
 #include "detector/alerts/rule_table.hpp"
+#include "protocol/base/fast_timers.hpp"
 
 namespace tallycast::detector {
 
-/// A peak from longer ago than this starts no alert. A meter takes no tick longer than 300 ms, so nothing is flagged a
-/// second after its traffic.
-inline constexpr Duration kOldPeak = std::chrono::milliseconds(650);
 /// Two reports are placed on this node's clock separately, so the same moment may seem this far apart in them.
 inline constexpr Duration kJoint = std::chrono::milliseconds(5);
 
@@ -36,7 +34,7 @@ struct Judgment {
 
 /// What the book of alerts has to tell of one of them.
 struct News {
-  enum class Kind : std::uint8_t { kProof, kCalm, kGivenUp };
+  enum class Kind : std::uint8_t { kProof, kCalm, kLostSight, kGivenUp };
 
   Kind kind = Kind::kProof;
   Alert alert;
@@ -50,6 +48,7 @@ struct EndVerdict {
   /// If it has not ended, this is when its subject was over the limit again.
   Time at;
   bool has_ended = false;
+  bool lost_sight = false;
 };
 
 /// For DetectorOptions::clock. It is up to a tick of the kernel behind Clock::now, which would be a third of a flag's
@@ -97,6 +96,8 @@ class Flags {
   absl::flat_hash_map<WholeSubject, Flag> flags_;
   /// For each alert that has just ended, the time up to which it was proved calm.
   absl::flat_hash_map<WholeSubject, Time> just_ended_;
+  /// A peak from longer ago than this starts no alert, so that nothing is flagged a second after its traffic.
+  Duration too_old_ = timers::kTooOld;
   Time swept_;
   std::uint64_t started_ = 0;
   /// These two are kept for the sake of their memory.

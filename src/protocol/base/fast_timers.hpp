@@ -1,6 +1,7 @@
 // The fast lane's timers, each with its reason. None of them follows the network, so trouble changes no node's pace.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "tallycast/types.hpp"
@@ -56,6 +57,11 @@ inline constexpr Duration kRound = 50ms;
 inline constexpr Duration kLateSignal = 30ms;
 /// Counts whose interval ended longer ago than this enter no rate, and a rate that old starts no alert.
 inline constexpr Duration kTooOld = 650ms;
+/// What has come over so long a path from another region may be older, since its ingress took it in time. It may have
+/// waited for a tick and a sweep too. No flag may come a second after its traffic, however long the path is.
+constexpr Duration too_old_after(Duration path) {
+  return kTooOld + (path > Duration{} ? std::min<Duration>(path + kRound, 300ms) : Duration{});
+}
 /// Lists say for this long that signals were late, so that every replica hears of it.
 inline constexpr Duration kLatenessShown = 1s;
 /// Lateness that comes again within this time is taken to recur, and is reported throughout.

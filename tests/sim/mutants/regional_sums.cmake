@@ -2,9 +2,10 @@
 mutant(sums_are_added ARegionCountsOnceThoughTwoMetersSendItAndFramesAreDoubledLateOrLost P8 fast/meter/tally.cpp
        "most_of(row.heard[bin], row.told[bin])" "row.heard[bin]")
 mutant(told_sums_count_again SignalsThatComeAfterAnotherMetersSumOfThemCountOnce P8 fast/meter/tally.cpp "row->is_told != 0 &&" "false &&")
-mutant(regions_are_one TheWeakestFloodIsFlaggedThoughItsBinsCome200MsApart P8 fast/meter/reception.cpp "region = signal.region" "region = 0")
-mutant(counts_where_heard AReplicaThatTwoRegionsHearCountsUnderItsHome P8 fast/meter/reception.cpp "region = signal.region"
+mutant(regions_are_one TheWeakestFloodIsFlaggedThoughItsBinsCome200MsApart P8 fast/meter/reception.cpp "region += signal.region" "region = 0")
+mutant(counts_where_heard AReplicaThatTwoRegionsHearCountsUnderItsHome P8 fast/meter/reception.cpp "region += signal.region"
        "region = map_.own()")
+mutant(detours_mix AFloodIsAddedUpThoughOneOfItsIngressesUsesAnotherRegionsCore P8 fast/meter/reception.cpp ".region = label.detour" ".region = 0")
 mutant(split_unreported ReplicasThatAreSplitBetweenTwoMetersAreReported P9 fast/meter/exchange.cpp
        ".health = std::move(coverage->health)," "")
 mutant(sums_sent_once ALaterFrameRepairsLostOnes P8 fast/meter/tally.cpp "return row == nullptr || row->sweeps-- == 1;"

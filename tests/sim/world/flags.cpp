@@ -35,6 +35,13 @@ void Flags::on_alert(const detector::Alert& alert) {
   const Key key = *alert.key;
   world_->tell("{} {} key {}", name_of(node_), alert.active() ? "flags" : "ends its alert on", raw(key));
   if (!alert.active()) {
+    const auto goes_on = [&](const bench::Attack& attack) {
+      return attack.key == key && attack.must_be_flagged() && Time(attack.begin) <= flagged_.at(key) &&
+             world_->now() < Time(attack.end);
+    };
+    if (!alert.lost_sight && world_->publishing && std::ranges::any_of(world_->attacks, goes_on)) {
+      throw Violation("P8", "{} calls key {} calm during its flood", name_of(node_), raw(key));
+    }
     active_.erase(key);
     return;
   }

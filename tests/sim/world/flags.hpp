@@ -13,8 +13,8 @@ class Flags {
  public:
   Flags(const World& world, NodeId node) : world_(&world), node_(node) {}
 
-  /// The plan's rule. A detector with these throws Violation when it flags an innocent key, or a flood that is long
-  /// past.
+  /// The plan's rule. A detector with these throws Violation when it flags an innocent key or a flood that is long
+  /// past, or ends an alert as calm while its flood goes on.
   detector::DetectorOptions options(Time started);
   [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
   /// kNever if there has been none.

@@ -229,6 +229,7 @@ void Signaller::end_tick(const Ways& ways, Time now) {
     signal_.run = run_;
     signal_.tick = {++ticks_, static_cast<std::uint32_t>(std::clamp<std::uint64_t>(span_us, 1, UINT32_MAX))};
     signal_.tick.clock_class = class_of(std::chrono::microseconds(date.clock.error_us));
+    signal_.tick.detour = ways.detour;
     signal_.clock = date.clock;
     // It counts those that get no frame too, so that their meters take the tick for lost.
     signal_.variables = static_cast<std::uint8_t>(std::min<std::size_t>(busy, UINT8_MAX));

@@ -110,7 +110,21 @@ Time SwitchWays::review(Duration recovery, Time now) {
 }
 
 Ways SwitchWays::ways(const CommonTime& common, Topic mark, Time now) const {
-  return {ways_.switches, ways_.count, common, recent_.get(), now, mark};
+  return {ways_.switches, ways_.count, common, recent_.get(), now, mark, ways_.detour};
+}
+
+std::uint16_t SwitchWays::detour(Time now) const {
+  const std::span<const FastSource> own = cores_.front().switches;
+  std::uint32_t digest = 0;
+  std::size_t working = 0;
+  for (const NodeId way : std::span(ways_.switches).first(ways_.count)) {
+    if (std::ranges::find(switches_, way, &FastSource::node)->works(now)) {
+      const std::uint32_t mixed = (index_of(way) + 1U) * 0x9E37'79B1U;
+      digest += mixed ^ (mixed >> 15U);
+      ++working;
+    }
+  }
+  return cores_used_ == 1 && working == std::min(own.size(), kWays) ? 0 : static_cast<std::uint16_t>(digest | 1U);
 }
 
 Time SwitchWays::choose_cores(Duration recovery, Time now) {
@@ -154,6 +168,7 @@ void SwitchWays::review_ways(Time now) {
       choose_ways(contact.switches, ways_, now);
     }
   }
+  ways_.detour = cores_.size() > 1 ? detour(now) : 0;
   const auto is_among = [](const Ways& ways, const FastSource& source) {
     return std::ranges::count(std::span(ways.switches).first(ways.count), source.node) > 0;
   };

@@ -24,6 +24,9 @@ struct Ways {
   Time now;
   /// See Grapevine.
   Topic mark{};
+  /// Zero while a whole pair of its own core works. Otherwise a digest of the switches that do, so that the replicas of
+  /// a region that reach different meters have different ones.
+  std::uint16_t detour = 0;
 
   /// Sends all the frames through each switch.
   void send(Network& network, std::span<const Buffer> frames) const;
@@ -78,6 +81,7 @@ class SwitchWays {
  private:
   /// Sets `cores_used_`. Returns when the answers of the last will be overdue, if there is another to turn to.
   Time choose_cores(Duration recovery, Time now);
+  [[nodiscard]] std::uint16_t detour(Time now) const;
   /// Sets `ways_`, and makes up for what ways that had died did not carry.
   void review_ways(Time now);
 

@@ -25,7 +25,7 @@ constexpr Duration kStrainStated = 4 * timers::kRound;
 /// By then its replicas have followed a meter to a new keeper, and what the old one dated is too old to count.
 constexpr Duration kKeeperSettles = timers::kFastSilence + timers::kTooOld;
 /// These two fit the smallest frame.
-constexpr std::size_t kMostLossyNamed = 64;
+constexpr std::size_t kMostLossyNamed = 24;
 constexpr std::size_t kMostSurveyed = 56;
 /// In a key's label: its name follows, or it is a group's sum.
 constexpr std::uint32_t kHasName = 1U << 31U;
@@ -159,7 +159,8 @@ void Exchange::read(const RegionalReport& report, Time made, const SignalArrival
                       .mean_loss = std::min(report.mean_loss.value(), 1.0F),
                       .lossy = report.lossy,
                       .by_clock = report.heard,
-                      .is_full = coverage->floor >= kNoFloor},
+                      .is_full = coverage->floor >= kNoFloor,
+                      .is_detour = report.is_detour},
                      part->digest == naming_->digest() && part->limit == table_->general().limit, arrival);
   }
 }
@@ -226,12 +227,21 @@ void Exchange::send(std::span<const Reception::Review> own, RegionTally::Strain 
     const auto lossy = review.lossy | std::views::take(kMostLossyNamed);
     const bool is_full = strain_.is_full || hidden >= kNoFloor;
     const double cut = strain_.cut + (is_full ? 0 : map_->share_of(region) * hidden);
-    send({(*map_)[region].digest, review.by_clock, Single::of(review.mean_loss), {lossy.begin(), lossy.end()}},
+    send({(*map_)[region].digest,
+          review.by_clock,
+          Single::of(review.mean_loss),
+          {lossy.begin(), lossy.end()},
+          {},
+          review.is_detour},
          {.coverage = RateCoverage{.floor = is_full ? kNoFloor : kRateFloor,
                                    .current_to = review.current_to,
                                    .shortfall = review.shortfall + cut,
                                    .health = review.health}},
          now);
+  }
+  // A meter that hears no ingress has nothing to say, but the others must not take it for cut off.
+  if (common_.basis != ClockBasis::kNone && std::ranges::all_of(own, [](auto& one) { return one.heard() == 0; })) {
+    flush(now);
   }
 }
 

@@ -25,11 +25,14 @@ class Gate {
   void prefetch(Key key) const { __builtin_prefetch(&bucket_of(key), 1); }
   /// For counts that are `share` of what the key's limit allows in one window.
   bool passes(Key key, float share, Duration window, Duration interval, Time now) {
+    return overflows(key, window * (double{share} * kLeakedPart), interval + (window * kLeakedPart / 4), now);
+  }
+  /// Pours in what takes the time of `load` to leak out, unless the bucket would then hold more than `depth`.
+  bool overflows(Key key, std::chrono::duration<double> load, Duration depth, Time now) {
     Time& empty_at = bucket_of(key);
-    const auto level = std::max(empty_at - now, Duration{}) + (window * (double{share} * kLeakedPart));
-    const bool overflows = level > interval + (window * kLeakedPart / 4);
-    empty_at = overflows ? empty_at : now + std::chrono::duration_cast<Duration>(level);
-    return overflows;
+    const auto level = std::max(empty_at - now, Duration{}) + load;
+    empty_at = level > depth ? empty_at : now + std::chrono::duration_cast<Duration>(level);
+    return level > depth;
   }
 
  private:

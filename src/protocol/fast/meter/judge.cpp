@@ -175,8 +175,7 @@ float Judge::doubtful_share(const Sight& sight) const {
 }
 
 void Judge::review(const Sight& sight, bool is_busiest, Time now) {
-  if (is_busiest || sight.fullest.share > floor_ ||
-      (floor_ == kUsualFloor && sight.fullest.share > doubtful_share(sight))) {
+  if (is_busiest || sight.fullest.share > floor_ || (floor_ == kUsualFloor && sight.most > doubtful_share(sight))) {
     weigh(sight, is_busiest, now);
   }
 }
@@ -234,10 +233,10 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
                 .rate = rate,
                 .proven = rate,
                 .at = std::min(sight.fullest.end, now),
-                .last_over = sight.fullest.share > doubtful ? std::optional(now) : std::nullopt};
+                .last_over = sight.most > doubtful ? std::optional(now) : std::nullopt};
   if (peak.last_over && limit.window > kLongestWholeWindow && !sight.cell->is_sampled()) {
     peak.calm_from =
-        std::min(sight.cells->calm_from(*sight.cell, sight.page, sight.profile->scale, doubtful) - offset_, now);
+        std::min(sight.cells->calm_from(*sight.upper, sight.page, sight.profile->scale, doubtful) - offset_, now);
   }
   if (sight.cell->is_sampled()) {
     const auto found = inexact_.find(sight.subject);

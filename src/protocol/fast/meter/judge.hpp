@@ -29,6 +29,9 @@ class Judge {
     const Cell* cell = nullptr;
     std::int64_t page = 0;
     const LargestSample* largest_sample = nullptr;
+    /// The same cell with all that thinning has left out, and the share of its fullest window. They only keep alerts.
+    const Cell* upper = nullptr;
+    float most = 0;
   };
 
   /// It is one of 2^`sector_bits`, and has its share of each bound.

@@ -160,10 +160,15 @@ class RateMeter::State final : public SignalSink {
       }
     }
     const bool is_apart = exchange_->is_apart(*frame, arrival.now);
+    if (is_apart) {
+      standings_->note_apart(arrival);
+    }
     exchange_->read(*frame, arrival, [&](const SumsLabel& label, std::span<const RegionalSum> sums) {
       if (const std::optional<Piece> piece = reception_->receive(label, arrival, is_apart)) {
         note(*piece, sums.size(), arrival.now);
         intake_.add(*piece, sums);
+      } else {
+        standings_->discard(arrival);
       }
     });
     drain_if_due(arrival.now);
@@ -379,14 +384,17 @@ class RateMeter::State final : public SignalSink {
     }
     Reception::Review review = standings_->of_world(own, now);
     review.is_full = review.is_full || strain.is_full;
+    review.shortfall += sum_of_sectors([now](Sector& one) { return one.sheds(now); }) > 0 ? Sector::kShedPart : 0;
     key_naming_.add_misnamed(review.health, now);
     // On a map, signals that are sent again after a failover come with no warning.
     const bool is_map = own.size() > 1;
-    lateness_ = std::max(lateness_ - (timers::kRound / kLatenessKept), is_map ? timers::kTooOld : review.health.delay);
+    const Duration oldest = timers::too_old_after(review.reach);
+    lateness_ = std::max(lateness_ - (timers::kRound / kLatenessKept), is_map ? oldest : review.health.delay);
     // A meter that falls behind finds all signals late alike, and needs the rest most. No round fills a map's window.
     Sector::Round round{.lossy = std::exchange(review.lossy, {}),
                         .prompt = !is_map && review.skew <= timers::kLateSignal,
                         .lateness = lateness_,
+                        .oldest = oldest,
                         .busiest = busiest_,
                         .is_coarse = now <= coarse_until_};
     round.unseen = reporter_.begin_round(std::move(review), now);

@@ -23,8 +23,6 @@ constexpr Duration kHarmlessBurst = 1ms;
 constexpr Duration kMostOverlap = 1500us;
 /// No clock that is of any use is this far ahead, and such a slice would push the present out of the cells.
 constexpr Duration kMostAhead = 300ms;
-/// The error of sums that another keeper has dated. They then weigh too little to do harm, whatever the true one is.
-constexpr Duration kErrorApart = 100ms;
 /// A window loses up to one interval at each end, and the weakest flood that is promised a flag can spare two of these.
 constexpr Duration kHarmlessInterval = 1300us;
 /// That flood is over its limit only after 22 ms, so a tick that is longer than this can take its flag past 50 ms.
@@ -74,7 +72,9 @@ void allow_for_error(Piece& piece, Duration error) {
 
 }  // namespace
 
-bool is_usable(Duration age, Duration error) { return age + error <= timers::kTooOld && age >= -kMostAhead; }
+bool is_usable(Duration age, Duration error, Duration path) {
+  return age + error <= timers::too_old_after(path) && age >= -kMostAhead;
+}
 
 void Reception::Cut::note(std::uint8_t rank, float share) {
   of_first = rank == 0 || ranks == 0 ? share : of_first;
@@ -89,7 +89,8 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   Ingress& ingress = ingresses_[arrival.publisher];
   // Only its date tells a new run from a recording of an old one.
   const Duration age = arrival.now - own_end(signal, arrival);
-  if (!is_usable(age) || signal.clock.basis == ClockBasis::kNone || signal.tick.frame >= kMostSignalFrames ||
+  if (!is_usable(age, {}, path_of(arrival.publisher)) || signal.clock.basis == ClockBasis::kNone ||
+      signal.tick.frame >= kMostSignalFrames ||
       gives_way(signal, arrival, map_.home_of(arrival.publisher) != map_.own())) {
     return {};
   }
@@ -148,7 +149,7 @@ std::optional<Piece> Reception::receive(const SumsLabel& label, const SignalArri
               .heading = heading};
   const Duration age = age_of(piece.slice, arrival);
   const Duration error = std::max<Duration>(microseconds(label.error_us), is_apart ? kErrorApart : Duration{});
-  if (!is_usable(age, arrival.common.error + error)) {
+  if (!is_usable(age, arrival.common.error + error, map_.reach())) {
     return std::nullopt;
   }
   piece.end = arrival.now - std::max(age, Duration{});
@@ -163,7 +164,7 @@ std::optional<Piece> Reception::receive(const SumsLabel& label, const SignalArri
 void Reception::note_region(const Signal& signal, const SignalArrival& arrival) {
   const RegionId home = map_.home_of(arrival.publisher);
   for (Piece& piece : map_.size() > 1 ? std::span(pieces_) : std::span<Piece>{}) {
-    piece.heading.region = signal.region;
+    piece.heading.region += signal.region;
     piece.region_share = map_.share_of(home);
   }
 }
@@ -173,13 +174,13 @@ void Reception::note_dating(Ingress& ingress, const Signal& signal, Time now) {
     ingress.interval.note(signal.interval(), now);
   }
   if (signal.has_untimed()) {
-    ingress.untimed.note(kBin, now);
+    ingress.doubt(&Ingress::untimed, kBin, now);
   }
   if (signal.has_lapsed()) {
     ingress.lapsed.note(kBin, now);
   }
   if (signal.omits()) {
-    ingress.unseen.note(timers::kTooOld, now);
+    ingress.doubt(&Ingress::unseen, timers::kTooOld, now);
   }
 }
 
@@ -241,7 +242,7 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
   const bool overlaps = begin < (signal.run == ingress.run ? ingress.shut_to : ingress.counted_to) - kMostOverlap;
   // What passed at the beginning of a very long tick is too old to be in its signal.
   if (overlaps || microseconds(signal.tick.span_us) > kLongestSeen) {
-    ingress.gap.note(std::max<Duration>(microseconds(signal.tick.span_us), kBin), arrival.now);
+    ingress.doubt(&Ingress::gap, std::max<Duration>(microseconds(signal.tick.span_us), kBin), arrival.now);
   }
   if (signal.run != ingress.run) {
     if (overlaps) {
@@ -249,7 +250,7 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
     }
     // A longer absence has been reported as a silence.
     if (const Duration away = begin - ingress.counted_to; away > kBin && away <= timers::kLatenessShown) {
-      ingress.gap.note(away, arrival.now);
+      ingress.doubt(&Ingress::gap, away, arrival.now);
     }
     ingress.run = signal.run;
     // The heads that it repeats may be of another run's time, or of another era.
@@ -269,6 +270,7 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
     ingress.shut_to = std::max(ingress.shut_to, common_end(signal) - open_part(microseconds(signal.clock.error_us)));
   }
   ingress.latest_end = own_end(signal, arrival);
+  ingress.is_on_detour = signal.tick.detour != 0;
   ingress.worst_cut = std::max(ingress.worst_cut, std::exchange(ingress.cut, {}).share());
   return !overlaps;
 }
@@ -283,10 +285,12 @@ void Reception::hear(Ingress& ingress, std::uint64_t number, Time now) {
   const std::uint64_t skipped = std::min(number - std::exchange(ingress.newest_heard, number) - 1, kMostSkipped);
   // The heads that are repeated bridge a short gap.
   if (skipped > kTicksRepeated) {
-    ingress.gap.note(cluster_->tuning.tick * static_cast<std::int64_t>(skipped - kTicksRepeated), now);
+    ingress.doubt(&Ingress::gap, cluster_->tuning.tick * static_cast<std::int64_t>(skipped - kTicksRepeated), now);
   }
   // A silence says nothing of how lossy the links are.
-  const auto lost = static_cast<double>(now - std::exchange(ingress.heard, now) <= timers::kFastSilence ? skipped : 0);
+  const bool was_silent = now - std::exchange(ingress.heard, now) > timers::kFastSilence;
+  const auto lost = static_cast<double>(was_silent ? 0 : skipped);
+  ingress.doubted_to = was_silent && now - ingress.doubted_to <= timers::kFastSilence ? now : ingress.doubted_to;
   ingress.expected += lost + 1;
   ingress.lost += lost;
   recent_.expected += lost + 1;
@@ -303,17 +307,18 @@ void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& lab
   frames[label.frame] = true;
   for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
     const Duration age = age_of(slice, arrival);
-    if (is_usable(age, arrival.common.error)) {
+    if (is_usable(age, arrival.common.error, path_of(arrival.publisher))) {
       pieces_.push_back({.slice = slice,
                          .sampling = label.sampling,
                          .largest_sample = label.largest_sample,
-                         .heading = {.first_bin = slice.first_bin,
+                         .heading = {.region = label.detour,
+                                     .first_bin = slice.first_bin,
                                      .interval_bins = slice.interval_bins,
                                      .sampling = std::max(label.sampling, 1U),
                                      .largest_sample = label.sampling > 1 ? label.largest_sample : std::uint16_t{0},
                                      .clock_class = std::min(label.clock_class, ClockClass::kLost)}});
     } else if (slice.size() > 0) {
-      ingress.unseen.note(std::chrono::abs(age), arrival.now);
+      ingress.doubt(&Ingress::unseen, std::chrono::abs(age), arrival.now);
     }
   }
 }
@@ -381,17 +386,27 @@ std::vector<Reception::Review> Reception::review(Time now, std::span<const Durat
     Review& review = reviews[map_.home_of(index)];
     SignalHealth& health = review.health;
     if (paused > kLongestSeen) {
-      ingress.gap.note(paused, now);
+      ingress.doubt(&Ingress::gap, paused, now);
     }
     const float cut = std::max(std::exchange(ingress.worst_cut, 0), ingress.cut.share());
-    if (now - ingress.heard > timers::kFastSilence) {
-      if (!cluster_->replicas[index].retired && now - *began_ > timers::kFastSilence) {
+    const bool is_silent = now - ingress.heard > timers::kFastSilence;
+    const bool is_lost =
+        is_silent ? !cluster_->replicas[index].retired : ingress.lost > (kMostLossAllowedFor * ingress.expected) + 1;
+    ingress.doubted_to = is_lost ? now : ingress.doubted_to;
+    // Other meters must hear of it, though they lose a few of this one's reports.
+    if (now - ingress.doubted_to <= timers::kFastSilence) {
+      health.doubted.add(index);
+      health.doubted_to = std::max(health.doubted_to, ingress.doubted_to);
+    }
+    if (is_silent) {
+      if (is_lost && now - *began_ > timers::kFastSilence) {
         health.silent.add(index);
         health.blind.add(index);
       }
       continue;
     }
     review.shortfall += cut;
+    review.is_detour = ingress.is_on_detour && (review.is_detour || review.heard() == 0);
     const auto [least, most] = delays.value_or(std::pair(ingress.delay, ingress.delay));
     delays = {std::min(least, ingress.delay), std::max(most, ingress.delay)};
     reviews.front().skew = delays->second - delays->first;

@@ -39,8 +39,13 @@ struct Piece {
   float region_share = 0;
 };
 
-/// Whether what ended so long ago may enter the rates.
-bool is_usable(Duration age, Duration error = {});
+/// Whether what ended so long ago may enter the rates, if it has come over such a path from another region.
+bool is_usable(Duration age, Duration error = {}, Duration path = {});
+
+/// The error of sums that another keeper has dated. They then weigh too little to do harm, whatever the true one is.
+inline constexpr Duration kErrorApart = std::chrono::milliseconds(100);
+/// Rates allow for the loss of up to this share of the ticks. An ingress that loses more is doubted.
+inline constexpr float kMostLossAllowedFor = 0.3F;
 
 class Reception {
  public:
@@ -60,6 +65,10 @@ class Reception {
     std::array<std::uint16_t, kClockClasses> by_clock{};
     /// Another meter has had no room for some counts, whatever their size.
     bool is_full = false;
+    /// By how much this meter takes another's sums to be misdated, beyond what that one knows.
+    Duration misdated{};
+    /// All that are heard are on a detour, so their sums add to those of the region's other meters.
+    bool is_detour = false;
     /// As in RateCoverage.
     Duration reach{};
 
@@ -76,7 +85,9 @@ class Reception {
   /// `limit` is the meter's general one.
   std::span<const Piece> receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit);
   /// The signal that was just received names a key otherwise than this node does.
-  void note_misnamed(const SignalArrival& arrival) { ingresses_[arrival.publisher].misnamed.note(kBin, arrival.now); }
+  void note_misnamed(const SignalArrival& arrival) {
+    ingresses_[arrival.publisher].doubt(&Ingress::misnamed, kBin, arrival.now);
+  }
   /// The piece that another meter's sums make, with no records. Empty if they are too old.
   std::optional<Piece> receive(const SumsLabel& label, const SignalArrival& arrival, bool is_apart);
   /// By region. They cover the time since the last call. The errors are those of the clocks that other meters hear.
@@ -147,6 +158,15 @@ class Reception {
     LongestInterval interval;
     /// By number, modulo their count.
     std::array<Tick, kTicksKept> ticks{};
+    /// The last time from which any amount of its traffic may be missing.
+    Time doubted_to = kLongAgo;
+    bool is_on_detour = false;
+
+    /// The one way to give up some of its traffic. The trouble only explains that.
+    void doubt(Trouble Ingress::* why, Duration size, Time now) {
+      (this->*why).note(size, now);
+      doubted_to = now;
+    }
   };
 
   /// For a tick of another run, or a newer one of this. False if it must not count.
@@ -156,6 +176,10 @@ class Reception {
   void hear(Ingress& ingress, std::uint64_t number, Time now);
   void take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
             const SignalArrival& arrival);
+  /// The longest that its traffic may have been on the way from another region.
+  [[nodiscard]] Duration path_of(std::uint16_t ingress) const {
+    return map_.home_of(ingress) != map_.own() ? map_.reach() : Duration{};
+  }
   void review_loss(std::span<Review> reviews, Time now);
   /// The share of a flood that a recent burst of loss may have hidden, if the rest of it is just at its limit.
   double review_burst(Time now);

@@ -28,6 +28,7 @@ class RegionMap {
     const Places places(cluster);
     for (RegionId region = 0; regions_.size() < places.regions(); ++region) {
       regions_.push_back({digest_of_region(places.name_of(region)), places.round_trip(region, own) / 2});
+      reach_ = std::max(reach_, regions_.back().path);
     }
     follow();
   }
@@ -64,12 +65,13 @@ class RegionMap {
            static_cast<float>(std::max<std::size_t>(homes_.size(), 1));
   }
   /// The longest path.
-  [[nodiscard]] Duration reach() const { return std::ranges::max(regions_, {}, &Region::path).path; }
+  [[nodiscard]] Duration reach() const { return reach_; }
 
  private:
   const Cluster* cluster_;
   RegionId own_;
   std::vector<Region> regions_;
+  Duration reach_{};
   /// By replica.
   std::vector<RegionId> homes_;
 };

@@ -14,7 +14,7 @@ namespace tallycast::rates {
 
 /// What keeps sums apart. It follows from a signal alone, so that no two meters put one count under different headings.
 struct Heading {
-  /// As in Signal.
+  /// Signal::region plus TickLabel::detour.
   std::uint32_t region = 0;
   /// As in Slice. Without an interval it is a multiple of kBinsInSlice.
   std::uint64_t first_bin = 0;
@@ -119,7 +119,9 @@ struct RegionalReport {
   std::vector<LossyIngress> lossy;
   /// A part of a RateReport with no peaks.
   Bytes part;
-  static void fields(auto& io, auto& m) { io(m.region, m.heard, m.mean_loss, m.lossy, m.part); }
+  /// As in Reception::Review.
+  bool is_detour = false;
+  static void fields(auto& io, auto& m) { io(m.region, m.heard, m.mean_loss, m.lossy, m.part, m.is_detour); }
 };
 
 /// The body of Kind::kSums.

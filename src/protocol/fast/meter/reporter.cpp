@@ -11,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// More loss than this is taken for a fault of some links, which must not keep every alert alive.
-constexpr float kMostLossAllowedFor = 0.3F;
 /// Rare samples must not pass for none, so their rate stands for this many of the gaps between them, up to a limit.
 constexpr int kGapsOfSamples = 20;
 constexpr Duration kLongestGapOfSamples = 10s;
@@ -28,6 +26,7 @@ constexpr Duration kLongWait = timers::kLateSignal / 2;
 
 void Reporter::set_table(const Table& table) {
   names_ = &table.names();
+  doubts_.set_windows(table.windows());
   blank_.variable = options_->variable;
   blank_.limit = table.general().limit;
   blank_.digest = table.digest();
@@ -104,11 +103,13 @@ float Reporter::begin_round(Reception::Review review, Time now) {
     listings_.front()->restart(now);
   }
   review_ = std::move(review);
+  doubts_.note(review_.health);
+  review_.shortfall = doubts_.note_shortfall(review_.shortfall, now);
   listings_.front()->note({.floor = static_cast<float>(review_.is_full ? kNoFloor : kRateFloor),
                            .shortfall = review_.shortfall,
                            .sampling = now < sampling_stands_ ? sampling_ : 1,
                            .largest_sample = largest_sample_});
-  return review_.shortfall + std::min(review_.mean_loss, kMostLossAllowedFor);
+  return std::min(review_.shortfall, kMostHidden) + std::min(review_.mean_loss, kMostLossAllowedFor);
 }
 
 void Reporter::end_round(Time now) {
@@ -128,6 +129,7 @@ void Reporter::end_round(Time now) {
     report.coverage->health.tick_delay = tick_delay_.worst(now);
     report.coverage->health.backlog = backlog_.worst(now);
     report.coverage->reach = review_.reach;
+    doubts_.add_to(*report.coverage);
   }
   send(report, now);
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/fast/meter/doubts.hpp"
 #include "protocol/fast/meter/listing.hpp"
 #include "protocol/fast/meter/reception.hpp"
 #include "protocol/fast/rates/table.hpp"
@@ -68,6 +69,7 @@ class Reporter {
   /// These two are of the present round.
   Time round_began_ = kLongAgo;
   Reception::Review review_;
+  Doubts doubts_;
   Time last_list_ = kLongAgo;
 };
 

@@ -14,6 +14,12 @@ constexpr Duration kNeeded = std::chrono::milliseconds(60);
 constexpr int kWindowOverHarmlessError = 20;
 /// It leaves room in Cells::kBatch for a sector's share of one more frame.
 constexpr std::size_t kLeastBatch = 192;
+/// Under a window of this length, a spray's keys stay in the cells for so long that they can fill them. It is crowded
+/// with this part of the most that it may have.
+constexpr Duration kLongWindow = std::chrono::seconds(1);
+constexpr std::uint32_t kCrowdedPart = 8;
+/// The index of the thinned counts, which only floods have.
+constexpr std::uint32_t kThinnedKeys = 4096;
 
 auto dating_of(const Piece& piece) {
   return std::tie(piece.slice.first_bin, piece.slice.interval_bins, piece.sampling, piece.largest_sample,
@@ -30,6 +36,10 @@ float weight_of(const Piece& piece, Duration window) {
                                                    : (window + (2 * harmless)) / (window + (2 * error));
 }
 
+DatedCounts part_of(DatedCounts record, float part) {
+  return {record.key(), record.bytes() * part, record.packets() * part, record.first(), record.first_two()};
+}
+
 }  // namespace
 
 Sector::Sector(Division division, std::uint32_t nth, std::uint32_t keys, const RateMeterOptions& options,
@@ -43,6 +53,7 @@ Sector::Sector(Division division, std::uint32_t nth, std::uint32_t keys, const R
             .skipped_bits = division.bits,
             .later_keys = room.later_keys >> division.bits,
             .page_bits = room.page_bits},
+      keys_(keys),
       gate_(keys, division.bits),
       judge_(options, division.bits) {}
 
@@ -70,7 +81,10 @@ void Sector::set_offset(Duration offset) {
 }
 
 void Sector::forget_traffic() {
-  std::ranges::for_each(lanes_, [](auto& lane) { lane->cells.forget_before(kNever, kNever); });
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
+    lane->cells.forget_before(kNever, kNever);
+    lane->thinned.reset();
+  }
   judge_.forget_evidence();
   if (gauges_) {
     gauges_->forget_before(kNever);
@@ -133,7 +147,7 @@ void Sector::add_batch(Piece piece, Time now) {
       return profile != nullptr && profile->limit.polices;
     });
   }
-  if (table_->is_plain() && piece.misdated == Duration{}) {
+  if (table_->is_plain() && piece.misdated == Duration{} && !is_crowded(*lanes_.front())) {
     add(*lanes_.front(), piece, {&table_->general().scale, 1}, ingresses_, now);
   } else {
     route(piece, ingresses_, now);
@@ -148,22 +162,26 @@ void Sector::route(Piece piece, Ingresses ingresses, Time now) {
   }
   for (const std::unique_ptr<Lane>& lane : lanes_) {
     lane->weight = weight_of(piece, lane->cells.window());
+    lane->is_crowded = is_crowded(*lane);
   }
   for (std::size_t index = 0; index < piece.slice.size(); ++index) {
     DatedCounts record = piece.slice[index];
-    const Profile* const profile = identify(record.key()).second;
+    const auto [subject, profile] = identify(record.key());
     if (profile == nullptr) {
       continue;
     }
     Lane& lane = *lanes_[profile->window];
+    if (lane.is_crowded && shed(lane, record.key(), profile->scale.share(Amount::of(record)), now)) [[unlikely]] {
+      continue;
+    }
     const Duration window = lane.cells.window();
     if (const float weight = lane.weight;
         weight < 1 && (piece.is_sum ||
                        profile->scale.share(Amount::of(record)) * std::ranges::max(record.shares()) * window <= kBin)) {
-      if (weight == 0) {
-        continue;
+      if (judge_.listing().subjects().contains(subject)) [[unlikely]] {
+        keep_thinned(lane, piece.slice, part_of(record, 1 - weight), profile->scale);
       }
-      record = {record.key(), record.bytes() * weight, record.packets() * weight, record.first(), record.first_two()};
+      record = part_of(record, weight);
     }
     Writer(lane.records)(record.word());
     lane.scales.push_back(profile->scale);
@@ -178,15 +196,48 @@ void Sector::route(Piece piece, Ingresses ingresses, Time now) {
   }
 }
 
+void Sector::keep_thinned(Lane& lane, Slice slice, DatedCounts record, Scale scale) {
+  if (!lane.thinned) {
+    Cells::Room room = room_;
+    room.keys = room.later_keys = kThinnedKeys;
+    // Every cell is reviewed, since thinning can leave a flood far from warm.
+    lane.thinned.emplace(lane.cells.window(), room).set_bars(0, 0);
+  }
+  std::array<std::uint8_t, DatedCounts::kBytes> bytes{};
+  store<DatedCounts::kBytes>(bytes.data(), record.word());
+  slice.records = bytes;
+  for (const Cells::Alarm& alarm : lane.thinned->add(slice, {&scale, 1}, false)) {
+    alarm.cell->set_bar(CellBar::kNone);
+    warm_.push_back({record.key(), false, alarm.page});
+  }
+}
+
+bool Sector::is_crowded(const Lane& lane) const {
+  return lane.cells.size() > room_.most / kCrowdedPart && lane.cells.window() >= kLongWindow;
+}
+
+/// A bucket holds a third of kShedPart, and leaks as much in a window. The rest allows for signals that come late.
+bool Sector::shed(Lane& lane, Key key, float share, Time now) {
+  const Duration window = lane.cells.window();
+  Gate& sieve = lane.sieve ? *lane.sieve : lane.sieve.emplace(keys_, division_.bits);
+  shed_until_ = std::max(shed_until_, now + window);
+  return !sieve.overflows(key, window * (3 * double{share} / kShedPart), window, now);
+}
+
 void Sector::begin_round(const Round& round, Time now) {
   judge_.begin_round(round.unseen, round.lossy, round.prompt, now);
   unreviewed_.swap(warm_);
   for (const std::unique_ptr<Lane>& lane : lanes_) {
     lane->bins_before = std::exchange(lane->bins, {UINT64_MAX, 0});
-    lane->cells.forget_before(now + offset_ - timers::kTooOld - timers::kRound,
-                              now + offset_ - kNeeded - round.lateness);
-    if (lane->cells.take_overflow()) {
-      judge_.listing().note({.floor = kNoFloor});
+    const auto forget = [&](Cells& cells) {
+      cells.forget_before(now + offset_ - round.oldest - timers::kRound, now + offset_ - kNeeded - round.lateness);
+      if (cells.take_overflow()) {
+        judge_.listing().note({.floor = kNoFloor});
+      }
+    };
+    forget(lane->cells);
+    if (lane->thinned) {
+      forget(*lane->thinned);
     }
   }
   if (gauges_) {
@@ -318,7 +369,8 @@ Judge::Sight Sector::sight_of(Subject subject, const Profile& profile, const Cel
   const Cells& cells = lanes_[profile.window]->cells;
   Cells::Peak fullest = cells.fullest(cell, page, first, profile.scale);
   fullest.end -= offset_;
-  return {subject, &profile, fullest, &cells, &cell, page, &lanes_[profile.window]->largest_sample};
+  return {subject, &profile,     fullest, &cells, &cell, page, &lanes_[profile.window]->largest_sample,
+          &cell,   fullest.share};
 }
 
 void Sector::list_at_any_rate(Key key, bool is_coarse, Time now) {
@@ -351,7 +403,17 @@ void Sector::review(std::size_t most, Time now) {
     } else if (Cell* const cell = lane.cells.find(key, page)) {
       cell->set_bar(CellBar::kWarm);
       const std::int64_t first = lane.cells.first_window(std::min(lane.bins.first, lane.bins_before.first));
-      judge_.review(sight_of(subject, *profile, *cell, page, first), is_busiest, now);
+      Judge::Sight sight = sight_of(subject, *profile, *cell, page, first);
+      Cell upper;
+      if (Cell* const thinned = lane.thinned ? lane.thinned->find(key, page) : nullptr) {
+        thinned->set_bar(CellBar::kWarm);
+        std::ranges::transform(cell->sums, thinned->sums, upper.sums.begin(), [](Amount one, Amount other) {
+          return Amount{one.bytes + other.bytes, one.packets + other.packets};
+        });
+        sight.upper = &upper;
+        sight.most = lane.cells.fullest(upper, page, first, profile->scale).share;
+      }
+      judge_.review(sight, is_busiest, now);
       judge_.count(subject, lane.cells, *cell, page, now);
       gauge(key, subject, *profile);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,11 +26,16 @@ class alignas(64) Sector {
     bool prompt = false;
     /// About the most by which signals have been late.
     Duration lateness{};
+    /// No traffic that is older than this counts.
+    Duration oldest{};
     /// Keys of cells, of any sector, that are listed at any rate.
     std::vector<Key> busiest;
     /// Cells may lack counts whose intervals lie across bins.
     bool is_coarse = false;
   };
+
+  /// While it sheds, a rate may lack this share of its limit.
+  static constexpr float kShedPart = 1.0F / 128;
 
   /// It is the `nth` of the division. The options and the room are the whole meter's.
   Sector(Division division, std::uint32_t nth, std::uint32_t keys, const RateMeterOptions& options, Cells::Room room);
@@ -53,6 +59,9 @@ class alignas(64) Sector {
   void review_all(Time now);
   [[nodiscard]] std::size_t unreviewed() const { return unreviewed_.size(); }
 
+  /// Whether a window may lack light records that were left out to spare its cells.
+  [[nodiscard]] bool sheds(Time now) const { return now < shed_until_; }
+
   /// As RegionTally::pick.
   void pick_sums(std::size_t most, bool sweeps, Time now);
 
@@ -66,14 +75,19 @@ class alignas(64) Sector {
   /// What the subjects with one length of window share.
   struct Lane {
     Lane(Duration window, Cells::Room room)
-        : cells(window, room), largest_sample(window + timers::kTooOld + timers::kRound) {}
+        : cells(window, room), largest_sample(window + timers::too_old_after(timers::kTooOld) + timers::kRound) {}
 
     Cells cells;
+    /// What thinning has taken from the subjects on the list. With `cells`, it makes their upper bound.
+    std::optional<Cells> thinned;
+    /// It keeps light keys out of the cells of a long window, once those are crowded.
+    std::optional<Gate> sieve;
     LargestSample largest_sample;
     /// The bins that have had records since this round began, and in the round before.
     std::pair<std::uint64_t, std::uint64_t> bins{UINT64_MAX, 0};
     std::pair<std::uint64_t, std::uint64_t> bins_before = bins;
     /// Of the slice in hand, where keys differ in their limits.
+    bool is_crowded = false;
     float weight = 1;
     Buffer records;
     std::vector<Scale> scales;
@@ -97,6 +111,11 @@ class alignas(64) Sector {
   void gather(const Intake& intake, const Intake::Run& run);
   void add_batch(Piece piece, Time now);
   void route(Piece piece, Ingresses ingresses, Time now);
+  /// Keeps what thinning leaves out of a record of a subject on the list.
+  void keep_thinned(Lane& lane, Slice slice, DatedCounts record, Scale scale);
+  /// Whether a crowded lane does without the record.
+  bool shed(Lane& lane, Key key, float share, Time now);
+  [[nodiscard]] bool is_crowded(const Lane& lane) const;
   void add(Lane& lane, Piece piece, std::span<const Scale> scales, Ingresses ingresses, Time now);
   void add_evidence(const Cells& cells, const Piece& piece, std::span<const Cells::Alarm> alarms, Ingresses ingresses,
                     Time now);
@@ -125,7 +144,9 @@ class alignas(64) Sector {
   std::vector<std::unique_ptr<Lane>> lanes_;
   /// Null unless some limit polices.
   std::unique_ptr<Gauges> gauges_;
+  std::uint32_t keys_;
   Gate gate_;
+  Time shed_until_ = kLongAgo;
   /// Of this round and of the last.
   std::vector<Warm> warm_;
   std::vector<Warm> unreviewed_;

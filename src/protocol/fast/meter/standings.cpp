@@ -28,13 +28,12 @@ void include(SomeReplicas& all, const SomeReplicas& some) {
   all.count += some.count;
   all.named.insert(all.named.end(), some.named.begin(), some.named.end());
   std::ranges::sort(all.named);
-  all.named.resize(std::min(all.named.size(), SomeReplicas::kMostNamed));
 }
 
 void include(SignalHealth& all, const SignalHealth& some) {
-  for (const auto list :
-       {&SignalHealth::silent, &SignalHealth::late, &SignalHealth::unsure, &SignalHealth::lossy,
-        &SignalHealth::misnamed, &SignalHealth::coarse, &SignalHealth::untimed, &SignalHealth::blind}) {
+  for (const auto list : {&SignalHealth::silent, &SignalHealth::late, &SignalHealth::unsure, &SignalHealth::lossy,
+                          &SignalHealth::misnamed, &SignalHealth::coarse, &SignalHealth::untimed, &SignalHealth::blind,
+                          &SignalHealth::doubted}) {
     include(all.*list, some.*list);
   }
   for (const auto time :
@@ -43,6 +42,31 @@ void include(SignalHealth& all, const SignalHealth& some) {
   }
   all.loss = std::max(all.loss, some.loss);
   all.differing |= some.differing;
+  all.doubted_to = std::max(all.doubted_to, some.doubted_to);
+}
+
+/// Adds the word of a meter that hears other ingresses of the same region, if it does.
+void join(Reception::Review& all, Reception::Review more) {
+  const auto in_both = [&](SomeReplicas SignalHealth::* some) {
+    SomeReplicas both;
+    std::ranges::set_intersection((all.health.*some).named, (more.health.*some).named, std::back_inserter(both.named));
+    both.count = static_cast<std::uint16_t>(both.named.size());
+    return both;
+  };
+  if (in_both(&SignalHealth::blind).count == all.health.blind.named.size()) {
+    return;
+  }
+  for (const auto some : {&SignalHealth::silent, &SignalHealth::blind, &SignalHealth::doubted}) {
+    all.health.*some = in_both(some);
+    more.health.*some = {};
+  }
+  include(all.health, more.health);
+  all.current_to = std::min(all.current_to, more.current_to);
+  all.shortfall += more.shortfall;
+  all.mean_loss = std::max(all.mean_loss, more.mean_loss);
+  all.lossy.insert(all.lossy.end(), more.lossy.begin(), more.lossy.end());
+  all.is_full = all.is_full || more.is_full;
+  std::ranges::transform(all.by_clock, more.by_clock, all.by_clock.begin(), std::plus<>());
 }
 
 }  // namespace
@@ -72,7 +96,7 @@ bool Standings::admit(const SumsFrame& frame, Duration age, const SignalArrival&
   source.lost += lost;
   // One frame is no gap, since a sum that matters goes in several.
   if (skipped > 1 && away > RegionTally::kSweep && away <= timers::kLatenessShown) {
-    source.gap.note(away, arrival.now);
+    source.doubt(away, arrival.now);
   }
   if (const Duration delay = age - (*map_)[arrival.region].path; delay > timers::kLateSignal) {
     source.late.note(delay, arrival.now);
@@ -108,6 +132,11 @@ Reception::Review Standings::as_received(const Source& source, RegionId region, 
     health.delay = std::max(health.delay, source.late.worst(now));
     health.longest_gap = std::max(health.longest_gap, source.gap.worst(now));
   }
+  if (now - source.doubted_to <= timers::kFastSilence) {
+    health.doubted = (*map_)[region].members;
+    health.doubted_to = std::max(health.doubted_to, source.doubted_to);
+  }
+  review.misdated = source.misdated.worst(now);
   health.differing = word.heard - word.agreed > kPatienceWithLimits ? std::uint64_t{1} << region : 0;
   // The last sums of that time had yet to leave.
   review.current_to = std::max(review.current_to.value_or(kLongAgo) - RegionTally::kSweep, now - timers::kTooOld);
@@ -116,19 +145,24 @@ Reception::Review Standings::as_received(const Source& source, RegionId region, 
 
 Reception::Review Standings::best_of(RegionId region, const Reception::Review& own, Time now) {
   const auto rank = [](const Reception::Review& one) {
-    return std::tuple(one.heard(), one.health.differing == 0, one.health.longest_gap == Duration{},
-                      one.health.late.count == 0, one.current_to);
+    return std::tuple(one.heard() > 0 && !one.is_detour, one.heard(), one.health.differing == 0,
+                      one.health.longest_gap == Duration{}, one.health.late.count == 0, one.current_to);
   };
-  std::optional<Reception::Review> best;
+  std::vector<Reception::Review> words{own};
   for (const auto& [aggregator, source] : sources_) {
     if (const auto word = source.words.find(region);
         word != source.words.end() && now - word->second.heard <= timers::kFastSilence) {
-      Reception::Review review = as_received(source, region, now);
-      best = rank(review) > rank(best ? *best : own) ? std::move(review) : std::move(best);
+      words.push_back(as_received(source, region, now));
     }
   }
-  if (!best) {
-    return own;
+  const auto best = std::ranges::max_element(words, {}, rank);
+  for (Reception::Review& other : words) {
+    if (other.is_detour && &other != &*best) {
+      join(*best, std::move(other));
+    }
+  }
+  if (best == words.begin()) {
+    return std::move(*best);
   }
   const Duration worst = best->health.clock_error;
   const std::array<Duration, kClockClasses> errors{{{}, std::min(worst, kGeneralClockError), worst}};
@@ -141,7 +175,11 @@ Reception::Review Standings::best_of(RegionId region, const Reception::Review& o
   for (SomeReplicas* const some : {&best->health.silent, &best->health.blind}) {
     some->count = std::max(some->count, static_cast<std::uint16_t>(uncovered));
   }
-  return *std::move(best);
+  if (best->misdated > Duration{}) {
+    best->health.unsure = (*map_)[region].members;
+    best->health.clock_error = std::max(worst, best->misdated);
+  }
+  return std::move(*best);
 }
 
 Reception::Review Standings::of_world(std::span<const Reception::Review> own, Time now) {

@@ -13,7 +13,8 @@
 namespace tallycast::rates {
 
 /// The greatest of a region's sums are at least those of any one meter. So the meter that hears the most of a region
-/// speaks for it, and the replicas that this one lacks are silent even if another hears them.
+/// speaks for it, and the replicas that this one lacks are silent even if another hears them, unless that is on a
+/// detour.
 class Standings {
  public:
   /// The map must outlive it.
@@ -26,6 +27,11 @@ class Standings {
   /// These two are for what an admitted frame says of a region. A meter `agrees` if it has this one's limits.
   void note(RegionId region, Reception::Review review, bool agrees, const SignalArrival& arrival);
   void note(RegionId region, RateSurvey survey, Time now);
+
+  /// That meter's sums have come too late to count.
+  void discard(const SignalArrival& arrival) { sources_[arrival.publisher].doubt(timers::kTooOld, arrival.now); }
+  /// They are thinned, because another keeper may have dated them.
+  void note_apart(const SignalArrival& arrival) { sources_[arrival.publisher].misdated.note(kErrorApart, arrival.now); }
 
   /// Their keys have other names now.
   void forget_surveys() { surveys_.assign(surveys_.size(), {}); }
@@ -59,7 +65,15 @@ class Standings {
     double lost = 0;
     Trouble late;
     Trouble gap;
+    Trouble misdated;
+    Time doubted_to = kLongAgo;
     std::map<RegionId, Word> words;
+
+    /// The one way to give up some of its sums.
+    void doubt(Duration size, Time now) {
+      gap.note(size, now);
+      doubted_to = now;
+    }
   };
   struct RegionalSurvey {
     RateSurvey survey;

@@ -18,7 +18,7 @@ namespace tallycast::rates {
 
 /// A region's sum for a key and a bin is a lower bound that only grows, at every meter that hears any of the region.
 /// So the greatest of them is one too, and the cells get only what raises that. Copies, losses and two meters of one
-/// region then need no agreement.
+/// region then need no agreement. Replicas that are on a detour count as a region of their own.
 class RegionTally {
  public:
   /// Sums that grow slowly cross this seldom.
@@ -71,7 +71,7 @@ class RegionTally {
   /// In a page, for the signals of all sectors. Other meters' sums may take as many again.
   static constexpr std::size_t kMostRows = std::size_t{1} << 16U;
   /// They span all the dates that a meter accepts, and a step of its clock.
-  static constexpr std::size_t kPagesKept = 72;
+  static constexpr std::size_t kPagesKept = 88;
 
   struct Sheet {
     Heading heading;

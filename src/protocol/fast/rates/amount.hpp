@@ -9,6 +9,9 @@
 
 namespace tallycast::rates {
 
+/// A meter looks at what passes a quarter of the limit, so it loses no flood while the cuts hide less than this.
+inline constexpr float kMostHidden = 0.6F;
+
 /// Bytes and packets, or parts of them. Single precision is ample beside a limit.
 struct Amount {
   float bytes = 0;

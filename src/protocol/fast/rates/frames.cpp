@@ -72,6 +72,14 @@ class Out {
     write_(static_cast<std::uint8_t>(std::min(items.size(), most)));
     return std::span(items).first(std::min(items.size(), most));
   }
+  /// They are in order, and there is at least one.
+  void bitmap(std::span<const std::uint16_t> replicas) {
+    const auto size = static_cast<std::uint8_t>((replicas.back() / 8) + 1);
+    write_(size);
+    const std::size_t first = out_->size();
+    out_->resize(first + size);
+    std::ranges::for_each(replicas, [&](std::uint16_t one) { (*out_)[first + (one / 8)] |= 1U << (one % 8U); });
+  }
 
  private:
   [[nodiscard]] std::int32_t age_of(Time value) const {
@@ -135,6 +143,14 @@ class In {
     ok_ = ok_ && size <= most;
     items.resize(std::min(size, most));
     return std::span(items);
+  }
+  void bitmap(std::vector<std::uint16_t>& replicas) {
+    const Bytes bits = read_.take(take<std::uint8_t>());
+    for (std::size_t one = 0; one < std::min(8 * bits.size(), kMaxReplicas); ++one) {
+      if (((bits[one / 8] >> (one % 8)) & 1U) != 0) {
+        replicas.push_back(static_cast<std::uint16_t>(one));
+      }
+    }
   }
 
   [[nodiscard]] bool ok() const { return ok_ && read_.ok(); }
@@ -267,12 +283,23 @@ void rise_fields(auto& io, auto& peak) {
 
 void health_fields(auto& io, auto& health) {
   io.single(health.loss);
-  for (auto* const some : {&health.silent, &health.late, &health.unsure, &health.lossy, &health.misnamed,
-                           &health.coarse, &health.untimed, &health.blind}) {
-    io.whole(some->count);
-    for (auto& replica : io.list(some->named, SomeReplicas::kMostNamed)) {
+  const auto first_few = [&io](auto& some) {
+    for (auto& replica : io.list(some.named, SomeReplicas::kMostNamed)) {
       io.whole(replica);
     }
+  };
+  for (auto* const some :
+       {&health.late, &health.unsure, &health.lossy, &health.misnamed, &health.coarse, &health.untimed}) {
+    io.whole(some->count);
+    first_few(*some);
+  }
+  for (auto* const all : {&health.silent, &health.blind, &health.doubted}) {
+    io.whole(all->count);
+    io.present(all->named.size() > SomeReplicas::kMostNamed) ? io.bitmap(all->named) : first_few(*all);
+  }
+  if (health.doubted.count > 0) {
+    io.time(health.doubted_from);
+    io.time(health.doubted_to);
   }
   io.span(health.delay);
   io.span(health.interval);

@@ -152,14 +152,16 @@ struct TickLabel {
   std::uint16_t largest_sample = 0;
   /// Of the clock that dated it.
   ClockClass clock_class = ClockClass::kSure;
+  /// As in Ways, when it was first sent.
+  std::uint16_t detour = 0;
   static void fields(auto& io, auto& m) {
-    io(U48(m.number), m.span_us, m.sampling, m.frame, m.largest_sample, m.clock_class);
+    io(U48(m.number), m.span_us, m.sampling, m.frame, m.largest_sample, m.clock_class, m.detour);
   }
 };
 
 /// The few largest records of a tick. They stand apart, so that they count once whichever copy comes.
 struct TickHead {
-  static constexpr std::size_t kFixedBytes = 26;
+  static constexpr std::size_t kFixedBytes = 28;
   /// Each record has at least this share of its key's whole limit. Smaller ones are of floods that come through so many
   /// ingresses that one lost tick costs next to nothing.
   static constexpr float kLeastShare = 0.02F;

@@ -114,8 +114,8 @@ TEST(AlertBook, AHostsProofIsDatedFromAllTheTrafficThatItRestsOn) {
   EXPECT_LE(host.proof.value().from, kZero - 27s);
 }
 
-TEST(AlertBook, AFullListEndsTheAlertOfAFloodThatItWouldStillShow) {
-  const auto ends_under = [](double floor) {
+TEST(AlertBook, AFullListEndsAnAlertAsCalmOnlyIfItWouldShowAnyFlood) {
+  const auto loses_sight_under = [](double floor) {
     Rules general;
     general.fallback.limit = kPacketLimit.rate;
     general.fallback.hold = 200ms;
@@ -131,11 +131,12 @@ TEST(AlertBook, AFullListEndsTheAlertOfAFloodThatItWouldStillShow) {
       coverage.floor = floor;
       detector.on_rates({.coverage = coverage}, now);
     }
-    return detector.ended_alerts().size() == 1;
+    return detector.ended_alerts().at(0).lost_sight;
   };
-  EXPECT_TRUE(ends_under(kRateFloor));
-  EXPECT_TRUE(ends_under(2));
-  EXPECT_FALSE(ends_under(10)) << "the flood may go on under that floor";
+  EXPECT_FALSE(loses_sight_under(kRateFloor));
+  EXPECT_FALSE(loses_sight_under(0.9));
+  EXPECT_TRUE(loses_sight_under(2));
+  EXPECT_TRUE(loses_sight_under(10)) << "the flood may go on under that floor";
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "protocol/fast/rates/frames.hpp"
 #include "unit/detector/alerts/sums_rig.hpp"
 
 namespace tallycast::detector {
@@ -193,6 +194,50 @@ TEST(Coverage, OneLossyIngressEndsNoLiveAlertAndSetsTheSureRate) {
   EXPECT_THAT(rig.weaknesses(), Contains(Pair("lost_signals", testing::Gt(1.5 * kLimit))));
   carry(0.7, true, 6s);
   EXPECT_EQ(rig.ended.size(), 1U);
+}
+
+TEST_F(Lists, ANodeIsNotReadyUntilAListHasProvedItsSight) {
+  for (const bool has_list : {false, true}) {
+    NodeStatus status{.ready = true};
+    detector.add_status(status, kStart + 300ms);
+    EXPECT_EQ(status.ready, has_list);
+    list(0, 0ms, 200ms);
+  }
+  EXPECT_EQ(detector.proved_to(kStart + 1s), kStart + 200ms);
+}
+
+TEST(Coverage, AListNamesEveryBlindIngress) {
+  RateReport report{.coverage = RateCoverage{.made = kStart, .current_to = kStart}};
+  SignalHealth& health = report.coverage->health;
+  std::set<std::uint16_t> blind;
+  for (std::uint16_t ingress = 1; ingress < kMaxReplicas; ingress += 2) {
+    blind.insert(ingress);
+    for (SomeReplicas* const some : {&health.silent, &health.blind, &health.doubted, &health.late}) {
+      some->add(ingress);
+    }
+  }
+  Detector detector({.rules = rules_with({kLimit}), .meters = false, .started = kStart});
+  detector.on_rates(rates::decode(rates::encode(report, kStart).at(0), kStart).value(), kStart);
+  EXPECT_EQ(detector.heard(kStart).value_or(Heard{}).unheard, blind);
+}
+
+TEST(Coverage, ASprayOfMoreKeysThanALongWindowHasCellsHidesNoFlood) {
+  constexpr std::uint32_t kKeys = 5'000'000;
+  constexpr std::uint32_t kInTick = 10'000;
+  Cluster cluster = any_ingresses();
+  cluster.variables[0].keys = kKeys;
+  Rig rig({.window = 10s, .rules = rules_with({kLimit})}, cluster);
+  for (std::uint32_t key = 100; rig.elapsed < 10s; rig.elapsed += 10ms) {
+    const Time begin = kStart + rig.elapsed;
+    Tick tick{0, begin, begin + 10ms, begin + 10ms};
+    tick.entries = entries_of({{kVictim, 1.3 * kLimit, 0ms, kForever}}, tick.begin, tick.end, 1);
+    for (const std::uint32_t end = std::min(key + kInTick, kKeys); key < end; ++key) {
+      tick.entries.push_back({Key{key}, {1000, 1}});
+    }
+    rig.apply(tick);
+  }
+  EXPECT_EQ(rig.started.size(), 1U);
+  EXPECT_FALSE(rig.weaknesses().contains("too_many_floods"));
 }
 
 }  // namespace

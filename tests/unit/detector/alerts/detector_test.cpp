@@ -104,15 +104,19 @@ TEST(Outlook, CutsMayTakeMostOfWhatLossLeavesOfTheMargin) {
   }
 }
 
-TEST(Detector, CutsThatCouldHideAFloodKeepItsAlertAndAreReported) {
-  Rig rig;
-  rig.run({kFlood}, 40ms);
-  rig.run({}, 1s, {.ingresses = 40, .cut = {.rate = {3 * kLimit / 40}}});
-  EXPECT_THAT(rig.ended, IsEmpty());
-  EXPECT_NEAR(rig.weaknesses().at("cuts"), 4 * kLimit, 0.01 * kLimit);
-  rig.run({}, 1s);
-  EXPECT_EQ(rig.ended.size(), 1U);
-  EXPECT_THAT(rig.weaknesses(), IsEmpty());
+TEST(Detector, CutsThatCouldHideAFloodProveNoCalmAndAreReported) {
+  for (const Duration hold : {200ms, 1500ms}) {
+    Rig rig({.rules = rules_with({kLimit}, hold)});
+    rig.run({kFlood}, 40ms);
+    rig.run({}, 1s, {.ingresses = 40, .cut = {.rate = {3 * kLimit / 40}}});
+    EXPECT_NEAR(rig.weaknesses().at("cuts"), 4 * kLimit, 0.01 * kLimit);
+    rig.run({}, hold);
+    EXPECT_EQ(rig.ended.size(), hold < 1s ? 1U : 0U);
+    rig.run({}, 800ms);
+    ASSERT_EQ(rig.ended.size(), 1U);
+    EXPECT_EQ(rig.ended[0].lost_sight, hold < 1s);
+    EXPECT_THAT(rig.weaknesses(), IsEmpty());
+  }
 }
 
 TEST(Detector, AnAlertEndsUnderTheCutsOfAVeryLowLimit) {

@@ -41,6 +41,7 @@ struct Tick {
   Duration coarse_from = kForever;
   bool omits = false;
   std::uint16_t largest_sample = 0;
+  std::uint16_t detour = 0;
 };
 
 /// Its entries passed at unknown moments of the tick.
@@ -190,16 +191,19 @@ void signal_of(const Tick& tick, std::uint32_t run, std::uint64_t number, const 
   for (const auto& [from, to] : tick.passed) {
     longest = std::max(longest, to - from >= tick.coarse_from ? to - from : Duration{});
   }
-  Signal signal{
-      .run = run,
-      .tick = {.number = number, .span_us = span_us, .sampling = tick.sampling, .largest_sample = tick.largest_sample},
-      .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
-                static_cast<std::uint32_t>(tick.clock_error / 1us),
-                ClockBasis::kHosts},
-      .interval_us = static_cast<std::uint32_t>(longest / 1us) | (tick.omits ? Signal::kOmits : 0),
-      .cut_share = Single::of(tick.cut.share),
-      .cut_bits = Single::of(tick.cut.rate.bits_per_s),
-      .sums_digest = tick.sums_digest};
+  Signal signal{.run = run,
+                .tick = {.number = number,
+                         .span_us = span_us,
+                         .sampling = tick.sampling,
+                         .largest_sample = tick.largest_sample,
+                         .detour = tick.detour},
+                .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
+                          static_cast<std::uint32_t>(tick.clock_error / 1us),
+                          ClockBasis::kHosts},
+                .interval_us = static_cast<std::uint32_t>(longest / 1us) | (tick.omits ? Signal::kOmits : 0),
+                .cut_share = Single::of(tick.cut.share),
+                .cut_bits = Single::of(tick.cut.rate.bits_per_s),
+                .sums_digest = tick.sums_digest};
   for (const Entry& entry : tick.entries) {
     signal.totals += entry.counts;
   }

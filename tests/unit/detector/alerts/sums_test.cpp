@@ -156,7 +156,7 @@ TEST(Sums, APausedAggregatorDoesNotRaiseAFinishedAlertAgain) {
     ASSERT_EQ(rig.ended.size(), 1U);
     rig.aggregators[1].paused = false;
     rig.run({}, 500ms);
-    EXPECT_EQ(rig.aggregators[1].rig.started.size(), pause < kOldPeak ? 1U : 0U);
+    EXPECT_EQ(rig.aggregators[1].rig.started.size(), pause < timers::kTooOld ? 1U : 0U);
     EXPECT_EQ(rig.started.size(), 1U);
   }
 }
@@ -167,7 +167,7 @@ TEST(Sums, AThreadThatStandsStillWithinAReportStartsNoLateAlert) {
     Rig rig({.rules = rules_with({kLimit}), .clock = [&] { return kStart + (self->started.empty() ? 40ms : stall); }});
     self = &rig;
     rig.run(flows_on(keys_from(100, 20), 2 * kLimit), 40ms);
-    EXPECT_EQ(rig.started.size(), stall < kOldPeak ? 20U : 1U);
+    EXPECT_EQ(rig.started.size(), stall < timers::kTooOld ? 20U : 1U);
   }
 }
 
