@@ -21,4 +21,4 @@ A step is measured from the last time that the node held. After a step back it i
 
 ## Test
 
-`ClocksThatAllStepBackRaiseNoFalseFlag` failed before.
+`ClocksThatAllStepBackRaiseNoFalseFlag` failed before, and the mutant `step_hidden_by_lapse` takes the first rule away. No test has been found that needs the second.

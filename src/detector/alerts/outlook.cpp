@@ -271,7 +271,7 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
   const Source* const source = best(rules, now);
   if (source == nullptr || !source->coverage.current_to) {
     // A node that is not ready says so itself, and one that still awaits its first list is not.
-    if (!status.ready || now - started_ <= kPatience) {
+    if (!status.ready || (!covered_to_ && now - started_ <= kPatience)) {
       status.ready = false;
       return;
     }

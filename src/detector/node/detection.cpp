@@ -27,6 +27,13 @@ constexpr std::size_t kShortList = 500;
 constexpr Duration kNextAlertsAwaited = std::chrono::seconds(1);
 constexpr Duration kNextAlertsSought = std::chrono::milliseconds(5);
 
+/// Only a replica's own list says how an alert ended. A record has its own account of what was not heard.
+Json listed_json(const Alert& alert, const PrefixTable& table, const Names& names) {
+  Json json = alert_json(alert, table, names);
+  json["lost_sight"] = alert.lost_sight;
+  return json;
+}
+
 bool asks_for_many(const Request& request) {
   return std::ranges::any_of(request.values("count"), [](std::string_view text) {
     std::size_t count = 0;
@@ -162,7 +169,7 @@ HttpResponse Detection::alerts(std::size_t count, bool by_size) const {
   const std::vector<Json> findings = attacks_.findings(shown, host_.common_time());
   const auto roster = roster_->get();
   for (std::size_t i = 0; i < shown.size(); ++i) {
-    Json alert = alert_json(shown[i], *table, roster->names);
+    Json alert = listed_json(shown[i], *table, roster->names);
     alert.update(findings[i]);
     texts.push_back(to_text(alert));
   }
@@ -189,7 +196,7 @@ HttpResponse Detection::next_alerts(const Request& request) const {
               {"alerts", Json::array()}};
   const auto roster = roster_->get();
   for (const Alert& alert : events.alerts) {
-    answer["alerts"].push_back(alert_json(alert, *configuration()->table, roster->names));
+    answer["alerts"].push_back(listed_json(alert, *configuration()->table, roster->names));
   }
   return HttpResponse::json(answer);
 }

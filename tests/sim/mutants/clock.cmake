@@ -14,7 +14,7 @@ mutant(path_forgotten AQueueMovesNoClockWhenTheSwitchesRestartBehindIt P8 fast/s
 mutant(jumps_to_a_bound AQueueMovesNoClockWhenTheSwitchesRestartBehindIt P8 fast/signal/common_clock.cpp "line.offset += moved;" "")
 mutant(any_era ARecordingRaisesNothingAfterTheWholeClusterHasRestarted P8 fast/lane/lane.cpp
        "!ended ||" "")
-mutant(step_back_forgotten ClocksThatAllStepBackRaiseNoFalseFlag P8 fast/lane/node_time.cpp "stated_for + relived" "stated_for + (0 * relived)")
+mutant(step_hidden_by_lapse ClocksThatAllStepBackRaiseNoFalseFlag P8 fast/lane/node_time.cpp "last_held_ = after;" "")
 mutant(waits_are_path AReplicaThatStartsWhileItsSwitchIsShortOfCpuRaisesNoFlag P8 fast/signal/peer_clock.cpp "? welcome.held : 0s" "? 0s : 0s")
 mutant(keeper_takes_any_time ASwitchThatReturnsBehindAQueueLeavesNoDeafReplicaBehind P8 fast/lane/node_time.cpp "time.term == 0 ||" "true ||")
 mutant(keepers_agree AReplicaThatFollowsAnotherKeeperRaisesNoFlagAndIsReported P8 fast/meter/reception.cpp " + parted" " + (0 * parted)")
