@@ -12,7 +12,7 @@ Its kind is "wrong", and it needs a restart of the actors. CHANGELOG.md says tha
 
 A router sent flow records with a timeout of 20 s. Two hosts on the `allow` list got ten times their limits for 6 s. The traffic ended, `apply` took them off the list, and the three actors were restarted cleanly, one by one. The records then came, and both hosts were banned. Without the restarts, neither was.
 
-It is the same with `alert_only`, and with five changes of the rules in place of the restarts.
+It is the same with `alert_only`, and with five changes of the rules in place of the restarts. Those showed it in three runs, but not in one whose changes came with no pause, where the actors may have seen two as one.
 
 ## Cause
 

@@ -54,8 +54,9 @@ def main(root):
     sure = [state["sure"]["packets_per_s"] for state in states if state["state"] == "full"]
     print("".join(state["state"][0] for state in states), {cause for state in states for cause in state["causes"]})
     is_missed = "10.0.1.0/24" not in flagged
+    fate = "missed" if is_missed else "flagged"
     return is_missed or not has_ended, (
-        f"expected a flag for 40 s of {pps:,.0f} pps, and alerts that end; it was {'missed' if is_missed else 'flagged'},"
+        f"expected a flag for 40 s of {pps:,.0f} pps, and alerts that end; it was {fate},"
         f" detection was full at {len(sure)} of {len(states)} looks, with a sure rate of {max(sure, default=0):,.0f}"
         f" pps, and the alerts had{' not' * (not has_ended)} ended within 45 s"
     )

@@ -39,6 +39,7 @@ def main(root):
     for change in range(5 if applies else 1):
         site.rules(rules([], change))
         site.must("apply")
+        sleep(0.5)
     for actor in [] if CONTROL or applies else site.nodes("replica")[:3]:
         site.kill(actor, sig=15)
         site.start(actor)

@@ -1,4 +1,4 @@
-"""tallycast.h: `tallycast_close` frees the replica. docs/library.md offers the shared library to programs that load one.
+"""tallycast.h: `tallycast_close` frees the replica. docs/library.md lets a program load the shared library.
 
 A C program loads the library, counts, and closes its replica while the replica's disk hangs. It gets TALLYCAST_OK, and
 unloads the library. When the disk answers again, the program dies. With --control the disk is sound, and it lives.
