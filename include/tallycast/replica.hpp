@@ -168,8 +168,8 @@ class Variable {
   /// `max_age` earlier. Inside an observer or Replica::exclusively it never waits.
   [[nodiscard]] OptionalReading read(std::span<const Key> keys, std::optional<Duration> max_age = {}) const;
   /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
-  /// are up to about 0.7 s old, or 2 s under the heaviest load. It gives nothing while they are behind what read() has
-  /// given for any of these keys.
+  /// are up to about 0.7 s old, or 2 s under the heaviest load. It gives nothing while they lack something that read()
+  /// has shown, in any key of these shards.
   [[nodiscard]] OptionalReading read_local(std::span<const Key> keys, std::optional<Duration> max_age = {}) const;
 
   [[nodiscard]] Watch& watch() const;

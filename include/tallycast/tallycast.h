@@ -199,7 +199,7 @@ size_t tallycast_last_acks(tallycast_ack* acks, size_t size);
 tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                 tallycast_counts* totals, tallycast_freshness* freshness);
 /// The same from the replica's own memory, so it never waits for another node. With sums it gives
-/// TALLYCAST_NOT_READY while that is behind what tallycast_read has given for any of the keys.
+/// TALLYCAST_NOT_READY while that lacks something that tallycast_read has shown, in any key of these shards.
 tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                       tallycast_counts* totals, tallycast_freshness* freshness);
 /// As those two, with `max_age_ms` in place of the cluster's freshness bound. It must be above zero.

@@ -18,6 +18,8 @@ Only the threads that hold totals reported a lack of memory. But one thread can 
 
 A node's process names the cause and exits with 1, whichever thread fails. A program that embeds the library keeps its own handler.
 
+That handler at first knew only a failed allocation, as a review of 0.13.0 pointed out. It now also knows the error of a thread that cannot start.
+
 ## Test
 
-That test, unchanged.
+That test, unchanged, and tests/unit/detector/node/no_memory_test.cpp.

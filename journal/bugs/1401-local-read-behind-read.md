@@ -19,6 +19,8 @@ A `source=local` read just after an ordinary one gave a lower total in 20 of 20 
 The replica remembers the last total that `read` gave for each key, until its own totals are proved to hold that answer. Meanwhile a local read
 is refused if its total for one of those keys is different. So no total that a client sees ever goes back. A key that was not read can still be older than one that was.
 
+[15003](15003-local-read-lacks-publish.md) replaced this fix and its first test.
+
 ## Test
 
 - `Sums.ALocalReadIsRefusedOnlyWhileItIsBehindAnEarlierReadOfItsKeys` in `tests/unit/library/sums_test.cpp`

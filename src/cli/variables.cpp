@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <iostream>
 #include <sstream>
 #include <thread>
 
@@ -32,14 +33,18 @@ HttpAnswer ask(const ThinOptions& options, Call call) {
 
 Json body_of(HttpAnswer answer) { return answer.ok() ? std::move(answer.body) : throw Error(answer.error()); }
 
-/// For a call that changes something.
-int exit_status_of(const HttpAnswer& answer) {
+/// For a call that changes something. Status 1 says that nothing has changed, so a failure to print must not give it.
+int exit_status_of(const HttpAnswer& answer, const std::string& output) {
+  const bool is_written = std::fputs(output.c_str(), stdout) >= 0 && std::fflush(stdout) == 0;
   if (answer.is_lost || answer.status == http_status::kTimedOut || answer.status == http_status::kInternal) {
-    fmt::print(stderr, "tallycast: the outcome is unknown: {}\n", answer.error());
+    std::cerr << "tallycast: the outcome is unknown: " << answer.error() << '\n';
     return kUnknownOutcome;
   }
   body_of(answer);
-  return 0;
+  if (!is_written) {
+    std::cerr << "tallycast: the call has succeeded, but its output cannot be written\n";
+  }
+  return is_written ? 0 : kUnknownOutcome;
 }
 
 /// A list on standard input may have white space between its parts.
@@ -107,12 +112,11 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
   const detector::HttpQuery query{{"variable", options.name},
                                   {"keys", fmt::to_string(options.keys)},
                                   {"schema", change == VariableChange::kAdd ? options.schema : old.schema}};
-  const int status = exit_status_of(
-      client.ask(witness, {detector::kDeclarePath, query, detector::Method::kPost, "", kVariablesPatience}));
-  if (status == 0) {
-    fmt::print("{:?} has {} keys. Leave the cluster file as it is.\n", options.name, options.keys);
-  }
-  return status;
+  const HttpAnswer answer =
+      client.ask(witness, {detector::kDeclarePath, query, detector::Method::kPost, "", kVariablesPatience});
+  return exit_status_of(answer, answer.ok() ? fmt::format("{:?} has {} keys. Leave the cluster file as it is.\n",
+                                                          options.name, options.keys)
+                                            : "");
 }
 
 int list_variables(const ThinOptions& options) {
@@ -166,12 +170,13 @@ int publish_to_variable(const ThinOptions& options) {
     call.query.emplace_back("split", "true");
   }
   const HttpAnswer answer = ask(options, call);
+  std::string outcomes;
   for (const Json& part : answer.body.is_object() ? answer.body.value("parts", Json::array()) : Json::array()) {
     for (const Json& item : part.at("items")) {
-      fmt::print("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());
+      outcomes += fmt::format("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());
     }
   }
-  return exit_status_of(answer);
+  return exit_status_of(answer, outcomes);
 }
 
 }  // namespace tallycast::cli

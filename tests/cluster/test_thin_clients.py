@@ -127,6 +127,22 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
         await_totals(client.variable("errors"), {69999: (2**64 - 1, 1), 79999: (0, 0)})
 
 
+@pytest.mark.parametrize("items", [1, 1000])
+def test_a_saved_publish_whose_output_is_lost_exits_with_3(library, monkeypatch, items):
+    monkeypatch.setenv("TALLYCAST_URL", library.url)
+    monkeypatch.setenv("TALLYCAST_TOKEN", library.token)
+
+    def publish():
+        argv = [PROGRAM, "variables", "publish", "requests", "--split", *["7:1500:1"] * items]
+        with open("/dev/full", "w") as full:
+            done = subprocess.run(argv, stdout=full, stderr=subprocess.PIPE, text=True, timeout=PATIENCE_S)
+        return "refused" not in done.stderr and done
+
+    assert eventually(publish).returncode == 3
+    with tallycast.Client(library.url, library.token) as client:
+        await_totals(client.variable("requests"), {7: (1500 * items, items)})
+
+
 def test_a_million_keys_are_read_in_one_call(library, monkeypatch):
     eventually(lambda: library.run(f"variables add wide --keys {2**21}"))
     saved = {0: (1, 2), 2**20 - 1: (2**63 - 1, 4), 2**21 - 2: (5, 6)}

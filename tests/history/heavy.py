@@ -31,7 +31,6 @@ from record import VERSION, Event, History, Recorder, open_history
 from report import print_findings, tally
 
 TOPICS, LEDGERS = 64, 2048
-ANY_TOPIC = -1
 PACKAGED = 3
 HEAVY = 3200  # Updates a second, above which a replica takes timed turns.
 CLOCK_S = 0.001
@@ -121,7 +120,7 @@ class HeavyFaults(library.LibraryFaults):
         return super().catalogue() | {"stops_in_spray": self.stops_in_spray}
 
     def is_ready(self, node: Node, since: float) -> bool:
-        """Any answer will do. With sums, a local read of busy keys is refused after a witness's answer for them."""
+        """Any answer will do. With sums, a local read is refused after a witness's answer for busy keys."""
         if node not in self.embedded.cluster.replicas:
             return node.role == "replica" or super().is_ready(node, since)
         events = library_checks.events_of(self.folder, int(node.argv[-1]), tail=1 << 17)
@@ -222,9 +221,9 @@ def check_labels(history: History) -> Iterator[Finding]:
 
 def check_thin(history: History) -> Iterator[Finding]:
     """Totals hold only saved calls, so a call counts as saved once it is acknowledged or any answer has had it."""
-    started, has_sums = Downtimes(history).started, next(iter(history("setup")))["sums"]
+    started = Downtimes(history).started
     sent, saved = defaultdict[int, Steps](Steps), defaultdict[int, Steps](Steps)
-    highest = defaultdict[tuple[int, int, int, int], Steps](Steps)
+    highest = defaultdict[tuple[int, int, int], Steps](Steps)
     for call in history("publish"):
         if call["status"] in (200, *UNKNOWN):
             sent[call["ledger"]].add(call["t0"], call["number"])
@@ -235,13 +234,11 @@ def check_thin(history: History) -> Iterator[Finding]:
             continue
         t0, run, held = call["t0"], (call["replica"], call["life"]), dict(call["held"])
         who = f"{run}, {call['keys']} keys, local={call['local']}, age {call['age_ms']} ms"
-        # With sums, a local read follows only the earlier answers for its own keys.
-        follows = call["topics"] if call["local"] and has_sums else [ANY_TOPIC]
         for ledger in {*held, *(each for each in saved if each < call["ledgers"])}:
             totals = held.get(ledger, [[0, 0]])
             count, size = totals[0]
             owed = {"P5 caught up": saved[ledger].before(started[f"replica {run[0]}", run[1]])}
-            owed["P2 never falls"] = max(highest[*run, ledger, topic].before(t0) for topic in follows)
+            owed["P2 never falls"] = highest[*run, ledger].before(t0)
             if call["age_ms"] is not None:
                 owed["P4 age"] = saved[ledger].before(t0 - call["age_ms"] / 1000 - CLOCK_S)
             wrong = {check: count < least for check, least in owed.items()}
@@ -249,8 +246,7 @@ def check_thin(history: History) -> Iterator[Finding]:
             wrong["P1 sum"] = size != count * (count + 1) // 2 or count > sent[ledger].before(call["t1"])
             for check in filter(wrong.get, wrong):
                 yield Finding(f"thin: {check}", t0, f"{who}: ledger {ledger} has {totals}, and owes {owed}")
-            for topic in (ANY_TOPIC, *call["topics"] * has_sums):
-                highest[*run, ledger, topic].add(call["t1"], count)
+            highest[*run, ledger].add(call["t1"], count)
             saved[ledger].add(call["t1"], count)
     for settle in history("thin settle"):
         held = {ledger: totals[0][0] for ledger, totals in settle["held"]}

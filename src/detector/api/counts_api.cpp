@@ -76,7 +76,7 @@ Reading read(const Variable& variable, std::span<const Key> keys, const TotalsRe
       asked.local ? variable.read_local(keys, asked.max_age) : variable.read(keys, asked.max_age);
   if (!reading && asked.local && variable.read_local({})) {
     throw HttpError(http_status::kUnavailable,
-                    "the replica's own totals of these are behind an earlier answer; ask again later, "
+                    "the replica's own totals are behind an earlier answer; ask again later, "
                     "or without source=local");
   }
   if (!reading) {
@@ -150,7 +150,12 @@ std::optional<std::string_view> CountsApi::variable_in(const Request& request) c
 }
 
 HttpRoutes CountsApi::routes() {
-  return {{"/v1/publish", {Method::kPost, std::bind_front(&CountsApi::publish, this), [this] { note_refusal({}); }}},
+  const auto describe_token = [](const Request& request) {
+    request.allow_only({});
+    return HttpResponse::json({{"name", request.caller}, {"role", request.role}});
+  };
+  return {{"/v1/token", {Method::kGet, describe_token}},
+          {"/v1/publish", {Method::kPost, std::bind_front(&CountsApi::publish, this), [this] { note_refusal({}); }}},
           {"/v1/read", {Method::kPost, std::bind_front(&CountsApi::read_columns, this)}},
           {"/v1/totals", {Method::kGet, std::bind_front(&CountsApi::totals, this)}}};
 }
@@ -199,25 +204,30 @@ HttpResponse CountsApi::publish(const Request& request) {
 HttpResponse CountsApi::try_to_publish(const Request& request) {
   const auto [now, wall_now] = read_clocks();
   const std::optional<Period> passed = parse_passed(request, now, wall_now);
-  if (const std::optional<std::string_view> name = variable_in(request)) {
-    const std::vector<Entry> entries = parse_entries(request.body);
-    const Key highest = std::ranges::max(entries, {}, &Entry::key).key;
-    return save(variable_with(*replica_, *name, {&highest, 1}), entries, passed, may_split(request));
-  }
-  const std::vector<PrefixCounts> counts = parse_publish(request.body);
-  const auto table = tables_();
+  const std::optional<std::string_view> name = variable_in(request);
   std::vector<Entry> entries;
+  std::vector<PrefixCounts> counts;
+  parsing_.take([&] {
+    name ? void(entries = parse_entries(request.body)) : void(counts = parse_publish(request.body));
+    return HttpResponse{};
+  });
+  if (name) {
+    const Key highest = std::ranges::max(entries, {}, &Entry::key).key;
+    return save(request, variable_with(*replica_, *name, {&highest, 1}), entries, passed);
+  }
+  const auto table = tables_();
   for (const PrefixCounts& item : counts) {
     entries.push_back({key_of(*table, item.prefix), item.counts});
     if (table->retired(entries.back().key)) {
       throw HttpError(http_status::kNotFound, fmt::format("{} has been retired", item.prefix.to_string()));
     }
   }
-  return save(traffic(), entries, passed, may_split(request), table.get());
+  return save(request, traffic(), entries, passed, table.get());
 }
 
-HttpResponse CountsApi::save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed,
-                             bool splits, const PrefixTable* table) {
+HttpResponse CountsApi::save(const Request& request, const Variable& variable, std::span<const Entry> entries,
+                             std::optional<Period> passed, const PrefixTable* table) {
+  const bool splits = may_split(request);
   const auto shard_of = [&](const Entry& entry) { return shards_.shard_of(variable.index(), entry.key); };
   const bool has_one_shard =
       !entries.empty() && std::ranges::adjacent_find(entries, std::not_equal_to(), shard_of) == entries.end();
@@ -241,6 +251,7 @@ HttpResponse CountsApi::save(const Variable& variable, std::span<const Entry> en
   if (passed) {
     std::this_thread::sleep_for(passed->to - Clock::now());
   }
+  request.check_token();
   PublishAnswer answer(variable.publish_in_parts(entries, passed));
   // A client sends what was refused again. Rates do not wait for saving.
   if (table != nullptr && passed) {

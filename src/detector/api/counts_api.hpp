@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "detector/api/counts_request.hpp"
-#include "detector/http/http.hpp"
+#include "detector/http/turns.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 #include "protocol/exact/shards/shard_map.hpp"
 #include "tallycast/replica.hpp"
@@ -50,8 +50,8 @@ class CountsApi {
   [[nodiscard]] std::optional<std::string_view> variable_in(const Request& request) const;
   [[nodiscard]] Variable traffic() const { return replica_->variable(kTrafficVariable); }
   /// `table` has the keys of a call by prefix.
-  HttpResponse save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed, bool splits,
-                    const PrefixTable* table = nullptr);
+  HttpResponse save(const Request& request, const Variable& variable, std::span<const Entry> entries,
+                    std::optional<Period> passed, const PrefixTable* table = nullptr);
   [[nodiscard]] HttpResponse read_columns(const Request& request);
   /// With `in_columns`, the keys are in the body, and the answer does not repeat them.
   [[nodiscard]] HttpResponse totals_by_key(std::string_view name, const Request& request, bool in_columns);
@@ -64,6 +64,8 @@ class CountsApi {
   ShardMap shards_;
   Tables tables_;
   CountTargets count_targets_;
+  /// A tree of JSON takes several times the memory of its text.
+  Turns parsing_{4, std::chrono::seconds(1)};
   std::atomic<unsigned> waiting_ = 0;
   /// Those of them whose keys all lie in one shard, by that, and last the others.
   std::array<std::atomic<unsigned>, kMaxShards + 1> waiting_in_{};

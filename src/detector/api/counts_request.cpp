@@ -1,13 +1,11 @@
 #include "detector/api/counts_request.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>
-#include <semaphore>
-
 #include <ranges>
+
 #include "detector/bans/json_input.hpp"
 #include "detector/prefixes/text.hpp"
 
@@ -18,13 +16,6 @@ using Body = nlohmann::json;
 
 /// Twice what a publish can hold, so that one which is a little too long is told why.
 constexpr std::size_t kMostValues = 8 * kMaxCountsInPublish;
-/// A tree takes several times the memory of its text.
-constexpr std::ptrdiff_t kTreesAtOnce = 4;
-
-std::counting_semaphore<kTreesAtOnce>& places() {
-  static std::counting_semaphore<kTreesAtOnce> all(kTreesAtOnce);
-  return all;
-}
 
 [[noreturn]] void malformed(const std::string& cause) { throw HttpError(http_status::kMalformed, cause); }
 
@@ -78,8 +69,6 @@ Entry parse_entry(const Body& item, std::string_view where) {
 }
 
 auto parse_items(std::string_view body, const auto& parse) {
-  places().acquire();
-  const absl::Cleanup leave = [] { places().release(); };
   const Body top = parse_body(body);
   expect_fields(top, {"counts"}, "the body");
   const Body& items = top.at("counts");

@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <map>
 #include <unordered_map>
+#include <vector>
 
 #include "runtime/os/process_limits.hpp"
 
@@ -77,20 +79,43 @@ void Connections::closed(int socket) {
   }
 }
 
-bool Connections::trust(int socket, bool is_node) {
+bool Connections::trust(int socket, const std::string& token) {
   const std::scoped_lock lock(mutex_);
-  for (const List* const list : {&trusted_, &nodes_}) {
-    if (std::ranges::find(*list, socket, &Connection::socket) != list->end()) {
+  for (List* const list : {&trusted_, &nodes_}) {
+    if (const auto found = std::ranges::find(*list, socket, &Connection::socket); found != list->end()) {
+      found->token = token;
+      list->splice(list->end(), *list, found);
       return true;
     }
   }
   const auto found = std::ranges::find(anonymous_, socket, &Connection::socket);
-  List& places = is_node && nodes_.size() < limit_ / kNodesPart ? nodes_ : trusted_;
+  List& places = token.empty() && nodes_.size() < limit_ / kNodesPart ? nodes_ : trusted_;
+  if (found != anonymous_.end() && places.size() >= limit_) {
+    make_room_for(token);
+  }
   if (found == anonymous_.end() || places.size() >= limit_) {
     return false;
   }
+  found->token = token;
   places.splice(places.end(), anonymous_, found);
   return true;
+}
+
+void Connections::make_room_for(const std::string& token) {
+  std::map<std::string_view, std::vector<List::iterator>> held;
+  for (auto connection = trusted_.begin(); connection != trusted_.end(); ++connection) {
+    held[connection->token].push_back(connection);
+  }
+  const auto take_back = [this](List::iterator one) { anonymous_.splice(anonymous_.begin(), trusted_, one); };
+  for (const auto& [shown, places] : held) {
+    if (!shown.empty() && !is_good_(places.front()->token)) {
+      std::ranges::for_each(places, take_back);
+    }
+  }
+  const auto& most = std::ranges::max_element(held, {}, [](const auto& one) { return one.second.size(); })->second;
+  if (trusted_.size() >= limit_ && most.size() > held[token].size() + 1) {
+    take_back(most.front());
+  }
 }
 
 void Connections::distrust(int socket) {

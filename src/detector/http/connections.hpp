@@ -1,10 +1,13 @@
-// Decides which HTTP connections may stay open, so that clients with no token cannot lock the others out.
+// Decides which HTTP connections may stay open, so that no client can lock the others out.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <mutex>
+#include <string>
+#include <utility>
 
 namespace tallycast::detector {
 
@@ -23,14 +26,17 @@ unsigned connection_limit();
 /// little more. Past that, a new one ends the oldest of the address that has the most. Usable from any thread.
 class Connections {
  public:
-  explicit Connections(unsigned limit) : limit_(limit) {}
+  using IsGood = std::function<bool(const std::string& token)>;
+
+  Connections(unsigned limit, IsGood is_good) : limit_(limit), is_good_(std::move(is_good)) {}
 
   void opened(int socket, std::uint32_t peer);
   /// Call it before the socket is closed.
   void closed(int socket);
-  /// The connection has shown the token, or a node's signature. Nodes have places of their own, and may use the
-  /// clients' too. False if there is no room, and it stays anonymous.
-  [[nodiscard]] bool trust(int socket, bool is_node);
+  /// The connection has shown a good token, or else a node's signature. Nodes have places of their own, and may use
+  /// the clients' too. When those are full, revoked tokens lose theirs, and then the token that has the most loses one.
+  /// False if there is no room, and it stays anonymous.
+  [[nodiscard]] bool trust(int socket, const std::string& token);
   /// Takes the place back, from a connection whose token is no longer good.
   void distrust(int socket);
 
@@ -38,15 +44,20 @@ class Connections {
   struct Connection {
     int socket;
     std::uint32_t peer;
+    /// The last that it showed.
+    std::string token;
   };
   using List = std::list<Connection>;
 
   void evict();
+  void make_room_for(const std::string& token);
 
   std::size_t limit_;
+  IsGood is_good_;
   std::mutex mutex_;
   /// Oldest first.
   List anonymous_;
+  /// The one that has been idle for longest comes first.
   List trusted_;
   List nodes_;
 };

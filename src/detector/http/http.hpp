@@ -44,6 +44,8 @@ struct Request {
   std::string caller;
   /// The name of the caller's role.
   std::string_view role;
+  /// Throws HttpError if its token has been revoked. A handler that has waited calls it before it changes anything.
+  std::function<void()> check_token = [] {};
 
   /// Every value of a parameter, in order.
   [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;
@@ -92,8 +94,8 @@ struct HttpRoute {
   Method method = Method::kGet;
   /// Called from many threads at once. It may block, which delays only its own connection.
   std::function<HttpResponse(const Request&)> handle;
-  /// If set, it is called instead when there is no room for the caller's connection.
-  std::function<void()> on_turned_away{};
+  /// It is called instead when there is no room for the caller's connection or body.
+  std::function<void()> on_turned_away = [] {};
 };
 
 /// By path.

@@ -9,7 +9,6 @@
 #include <netinet/tcp.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <nlohmann/json.hpp>
@@ -44,8 +43,8 @@ struct Exchange {
   Request request;
   /// If another node made the call.
   std::optional<CallSignature> signature;
-  /// The header that admitted it, if that had a token, and the role which that needs.
-  std::string credentials;
+  /// The token that admitted it, if any, and the role that it needs.
+  std::string token;
   TokenRole role = TokenRole::kRead;
   std::size_t most_body_bytes = kMaxBodyBytes;
   /// The daemon sends the body from here.
@@ -111,6 +110,14 @@ std::string_view path_of(std::string_view target) {
   return target;
 }
 
+/// Empty if the header has none.
+std::string token_in(absl::string_view credentials) {
+  const absl::string_view scheme = "Bearer ";
+  return std::string(absl::StartsWithIgnoreCase(credentials, scheme)
+                         ? absl::StripAsciiWhitespace(credentials.substr(scheme.size()))
+                         : "");
+}
+
 HttpResponse too_large(const Exchange& call) {
   return HttpResponse::error(http_status::kTooLarge,
                              fmt::format("the body is over the limit of {} bytes", call.most_body_bytes));
@@ -124,7 +131,13 @@ HttpResponse answer(const Exchange& call) {
     if (call.signature && !call.signature->covers(call.request.body)) {
       return HttpResponse::error(http_status::kUnauthorized, "the body is not the one that was signed");
     }
-    return call.route->handle(call.request);
+    // The token may be revoked while the body is on its way, or while a read waits.
+    call.request.check_token();
+    HttpResponse response = call.route->handle(call.request);
+    if (call.role == TokenRole::kRead) {
+      call.request.check_token();
+    }
+    return response;
   });
 }
 
@@ -263,14 +276,13 @@ class HttpServer::Daemon {
                                                                          : MHD_YES;
     }
     if (*part_size == 0) {
-      static_cast<Daemon*>(self)->check_token_again(connection, *call);
       return send(connection, *call, static_cast<Daemon*>(self)->if_room(*call, answer(*call)));
     }
     if (!call->refusal && call->request.body.size() + *part_size > call->most_body_bytes) {
       call->refusal = too_large(*call);
     }
     if (!call->refusal && call->route->method == Method::kPost) {
-      call->request.body.append(part, *part_size);
+      static_cast<Daemon*>(self)->take_part(connection, *call, {part, *part_size});
     }
     *part_size = 0;
     return MHD_YES;
@@ -290,7 +302,7 @@ class HttpServer::Daemon {
 
   static void on_end(void* self, MHD_Connection* connection, void** state, MHD_RequestTerminationCode /*why*/) {
     if (const std::unique_ptr<Exchange> call{static_cast<Exchange*>(std::exchange(*state, nullptr))}) {
-      static_cast<Daemon*>(self)->unread_bytes_ -= call->unread_bytes;
+      static_cast<Daemon*>(self)->give_back_room(*call);
       static_cast<Daemon*>(self)->count(-1);
       if (call->signature) {
         MHD_set_connection_option(connection, MHD_CONNECTION_OPTION_TIMEOUT, kIdleSecondsOfNode);
@@ -301,7 +313,7 @@ class HttpServer::Daemon {
   /// Nodes read promptly, and other calls have had their effect, so only a client's reads are refused.
   HttpResponse if_room(Exchange& call, HttpResponse response) {
     std::string().swap(call.request.body);
-    unread_bytes_ -= std::exchange(call.unread_bytes, 0);
+    give_back_room(call);
     const std::size_t bytes = response.body.size();
     if (bytes <= kShortAnswerBytes || call.refusal || call.signature || call.role != TokenRole::kRead) {
       return response;
@@ -311,21 +323,42 @@ class HttpServer::Daemon {
 
   /// Returns the refusal, if there is no room.
   std::optional<HttpResponse> take_room(Exchange& call, std::size_t bytes) {
-    if (const std::size_t before = unread_bytes_.fetch_add(bytes); before != 0 && before + bytes > kMaxUnreadBytes) {
-      unread_bytes_ -= bytes;
+    const std::scoped_lock lock(mutex_);
+    std::size_t& own = unread_by_token_[call.token];
+    if (own >= kSureBytesOfToken && unread_bytes_ + bytes > kMaxUnreadBytes) {
       return HttpResponse::error(
           http_status::kUnavailable,
-          fmt::format("refused: other clients have yet to read {} MiB of answers", before >> 20U));
+          fmt::format("refused: other calls' large bodies and unread answers take {} MiB", unread_bytes_ >> 20U));
     }
+    own += bytes;
+    unread_bytes_ += bytes;
     call.unread_bytes = bytes;
     return std::nullopt;
   }
 
-  void admit_long_body(Exchange& call, std::string_view path, std::size_t length) {
-    if (path == kReadPath && length > kMaxBodyBytes) {
-      call.most_body_bytes = std::min(length, kMostReadBodyBytes);
-      call.refusal = take_room(call, call.most_body_bytes);
+  void give_back_room(Exchange& call) {
+    if (const std::size_t bytes = std::exchange(call.unread_bytes, 0); bytes > 0) {
+      const std::scoped_lock lock(mutex_);
+      unread_bytes_ -= bytes;
+      unread_by_token_[call.token] -= bytes;
+      if (unread_by_token_[call.token] == 0) {
+        unread_by_token_.erase(call.token);
+      }
     }
+  }
+
+  void take_part(MHD_Connection* connection, Exchange& call, std::string_view part) {
+    std::string& body = call.request.body;
+    const std::uint64_t length = declared_length(connection);
+    if (!call.signature && call.unread_bytes == 0 && std::max(length, body.size() + part.size()) > kShortAnswerBytes) {
+      const bool is_known = header(connection, "Transfer-Encoding").empty() && length < call.most_body_bytes;
+      if (call.refusal = take_room(call, is_known ? length : call.most_body_bytes); call.refusal) {
+        call.route->on_turned_away();
+        return;
+      }
+      body.reserve(call.unread_bytes);
+    }
+    body.append(part);
   }
 
   std::unique_ptr<Exchange> begin(MHD_Connection* connection, std::string_view path, std::string_view method) {
@@ -342,8 +375,9 @@ class HttpServer::Daemon {
     call->route = route == routes_.end() ? nullptr : &route->second;
     // Scrapes go on meanwhile, as if they had no token.
     const bool is_closed = !tokens_->is_open();
+    const std::string token = call->signature ? "" : token_in(credentials);
     const std::optional<Caller> caller =
-        call->signature ? Caller{std::string(kKeyHolder), TokenRole::kOperate} : bearer_of(credentials);
+        call->signature ? Caller{std::string(kKeyHolder), TokenRole::kOperate} : bearer_of(token);
     call->request.caller = caller.value_or(Caller{}).name;
     call->request.role = kTokenRoleNames.at(raw(caller.value_or(Caller{}).role));
     if (call->signature && !replays_.admit(call->signature->nonce())) {
@@ -356,45 +390,45 @@ class HttpServer::Daemon {
                               {kTokensClosed, true}},
                              http_status::kUnavailable);
     } else if (!caller && (needs_token || (path == "/metrics" && !credentials.empty() && !is_closed))) {
-      call->refusal = refuse_token(connection);
+      const HttpError error = refuse_token(socket_of(connection));
+      call->refusal = HttpResponse::error(error.status(), error.what());
     } else if (path.starts_with("/v1/peer/") && !call->signature) {
       call->refusal = HttpResponse::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
-    } else if (needs_token && !connections_.trust(socket_of(connection), call->signature.has_value())) {
+    } else if (needs_token && !connections_.trust(socket_of(connection), token)) {
       call->refusal = HttpResponse::error(http_status::kUnavailable,
                                           fmt::format("refused: {} connections are already open", connection_limit()));
-      if (route != routes_.end() && route->second.on_turned_away) {
+      if (route != routes_.end()) {
         route->second.on_turned_away();
       }
     } else if (call->refusal = refusal_of(connection, call->route, path, method, caller.value_or(Caller{}));
                !call->refusal) {
-      call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
-      call->credentials = needs_token && !call->signature ? std::string(credentials) : "";
-      call->role = role_for(path, call->route->method);
-      admit_long_body(*call, path, declared_length(connection));
+      admit(connection, *call, path, needs_token ? token : "");
     }
     return call;
   }
 
-  /// The token may have been revoked while the body was on its way.
-  void check_token_again(MHD_Connection* connection, Exchange& call) {
-    if (!call.credentials.empty()) {
-      if (const std::optional<Caller> caller = bearer_of(call.credentials); !caller || caller->role < call.role) {
-        call.refusal = refuse_token(connection);
-      }
+  void admit(MHD_Connection* connection, Exchange& call, std::string_view path, const std::string& token) {
+    const std::size_t most = path == kReadPath ? kMostReadBodyBytes : kMaxBodyBytes;
+    call.most_body_bytes =
+        call.signature ? kMaxSignedBodyBytes : std::clamp(declared_length(connection), kMaxBodyBytes, most);
+    call.role = role_for(path, call.route->method);
+    call.token = token;
+    if (!token.empty()) {
+      call.request.check_token = [this, token, role = call.role, socket = socket_of(connection)] {
+        if (const std::optional<Caller> bearer = bearer_of(token); !bearer || bearer->role < role) {
+          throw refuse_token(socket);
+        }
+      };
     }
   }
 
-  HttpResponse refuse_token(MHD_Connection* connection) {
-    connections_.distrust(socket_of(connection));
-    return HttpResponse::error(http_status::kUnauthorized, "send a known API token as Authorization: Bearer TOKEN");
+  HttpError refuse_token(int socket) {
+    connections_.distrust(socket);
+    return {http_status::kUnauthorized, "send a known API token as Authorization: Bearer TOKEN"};
   }
 
-  [[nodiscard]] std::optional<Caller> bearer_of(absl::string_view credentials) const {
-    const absl::string_view scheme = "Bearer ";
-    if (!absl::StartsWithIgnoreCase(credentials, scheme)) {
-      return std::nullopt;
-    }
-    return tokens_->find(std::string(absl::StripAsciiWhitespace(credentials.substr(scheme.size()))));
+  [[nodiscard]] std::optional<Caller> bearer_of(const std::string& token) const {
+    return token.empty() ? std::nullopt : tokens_->find(token);
   }
 
   void count(int change) {
@@ -409,11 +443,14 @@ class HttpServer::Daemon {
   HttpRoutes routes_;
   ServerTls tls_;
   ReplayGuard replays_;
-  Connections connections_{connection_limit()};
+  Connections connections_{connection_limit(),
+                           [this](const std::string& token) { return bearer_of(token).has_value(); }};
   std::mutex mutex_;
   std::condition_variable idle_;
+  /// These three are under the mutex.
   int calls_ = 0;
-  std::atomic<std::size_t> unread_bytes_ = 0;
+  std::size_t unread_bytes_ = 0;
+  std::map<std::string, std::size_t> unread_by_token_;
   /// Last, because its threads use the rest.
   std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_;
 };

@@ -17,9 +17,11 @@ namespace tallycast::detector {
 inline constexpr std::size_t kMaxBodyBytes = std::size_t{1} << 20U;
 /// A signed call may carry all orders, or a whole change of prefixes.
 inline constexpr std::size_t kMaxSignedBodyBytes = std::size_t{32} << 20U;
-/// The longer answers that clients have yet to read take at most so much together, or there is only one.
+/// Clients' bodies that are longer than the first, and such answers as they have yet to read, take the second together.
+/// Past that, a token gets more only while it has less than the third.
 inline constexpr std::size_t kShortAnswerBytes = std::size_t{128} << 10U;
 inline constexpr std::size_t kMaxUnreadBytes = std::size_t{64} << 20U;
+inline constexpr std::size_t kSureBytesOfToken = std::size_t{4} << 20U;
 
 class HttpServer {
  public:

@@ -7,8 +7,7 @@
 namespace tallycast::detector {
 
 HttpResponse Turns::take(const std::function<HttpResponse()>& work) {
-  constexpr auto kPatience = std::chrono::seconds(5);
-  if (std::unique_lock lock(mutex_); freed_.wait_for(lock, kPatience, [this] { return free_ != 0; })) {
+  if (std::unique_lock lock(mutex_); freed_.wait_for(lock, patience_, [this] { return free_ != 0; })) {
     --free_;
   } else {
     throw HttpError(http_status::kUnavailable, "refused: too many such calls are under way");

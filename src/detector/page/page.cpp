@@ -1,6 +1,5 @@
 #include "detector/page/page.hpp"
 
-#include "detector/config/json.hpp"
 #include "page_files.hpp"
 
 namespace tallycast::detector {
@@ -11,12 +10,7 @@ HttpRoutes page_routes() {
                        return HttpResponse{http_status::kOk, std::string(text), type + "; charset=utf-8"};
                      }};
   };
-  const auto describe_token = [](const Request& request) {
-    request.allow_only({});
-    return HttpResponse::json({{"name", request.caller}, {"role", request.role}});
-  };
-  return {{"/v1/token", {Method::kGet, describe_token}},
-          {"/", serve(kPageHtml, "text/html")},
+  return {{"/", serve(kPageHtml, "text/html")},
           {"/page.css", serve(kPageCss, "text/css")},
           {"/page.js", serve(kPageScript, "text/javascript")},
           {"/parts.js", serve(kPartsScript, "text/javascript")},

@@ -17,9 +17,8 @@
 namespace tallycast {
 
 inline constexpr const char* kNoMemory =
-    "This node has run out of memory and has stopped. A variable may have grown while it was down. Give it more "
-    "memory, "
-    "and start it again.";
+    "This node has run out of memory, or cannot start a thread, and has stopped. A variable may have grown while it "
+    "was down. Give it more memory, and start it again.";
 
 /// A subclass owns the first thread's machine, and must call halt() before it destroys it.
 class Driver : protected Loop::Work {

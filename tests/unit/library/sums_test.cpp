@@ -169,20 +169,20 @@ TEST_F(Sums, ALongReadGivesNothingWhileNoRollupHasWhatAShortOneGave) {
   other->stop({});
 }
 
-TEST_F(Sums, ALocalReadIsRefusedOnlyWhileItIsBehindAnEarlierReadOfItsKeys) {
+TEST_F(Sums, ALocalReadIsRefusedOnlyWhileItLacksWhatAnEarlierAnswerShowed) {
   const auto replica = join(0);
   const auto other = join(1);
-  for (std::uint64_t round = 1; round <= 2; ++round) {
+  const std::array both{Entry{Key{7}, {100, 1}}, Entry{Key{8}, {100, 1}}};
+  for (std::uint64_t round = 1; round <= 3; ++round) {
     const Counts total{100 * round, round};
-    save(*replica, 7, {100, 1});
-    ASSERT_TRUE(eventually([&] { return fresh(*replica, 7) == total && fresh(*replica, 8) == Counts{}; }));
+    ASSERT_TRUE(eventually([&] { return other->variable("traffic").publish(both).get().outcome == Outcome::kSaved; }));
+    ASSERT_TRUE(eventually([&] { return fresh(*replica, 9) == Counts{}; }));
+    EXPECT_EQ(own(*replica, 9), Counts{}) << "that answer showed nothing new";
+    ASSERT_TRUE(eventually([&] { return fresh(*replica, 7) == total; }));
+    EXPECT_EQ(own(*replica, 8).value_or(total), total);
     EXPECT_EQ(own(*replica, 7).value_or(total), total);
-    EXPECT_EQ(own(*replica, 8), Counts{});
-    EXPECT_EQ(own(*replica, 9), Counts{});
-    EXPECT_TRUE(eventually([&] { return own(*replica, 7) == total; }));
+    EXPECT_TRUE(eventually([&] { return fresh(*replica, 7) == total && own(*replica, 8) == total; }));
   }
-  save(*replica, 7, {100, 1});
-  EXPECT_TRUE(eventually([&] { return own(*replica, 7) == Counts{300, 3}; }));
 }
 
 TEST_F(Sums, AnyTwoWitnessesAreEnoughWithNoAggregatorAndNoAnswerGoesDown) {

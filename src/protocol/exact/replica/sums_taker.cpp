@@ -267,7 +267,12 @@ Answer SumsTaker::read_own(std::uint32_t variable, std::span<const Key> keys) {
 
 std::optional<std::vector<Counts>> SumsTaker::show_own(std::uint32_t variable, std::span<const Key> keys) {
   Answer own = read_own(variable, keys);
-  if (given_.is_ahead_of(variable, keys, own) && !reads_.order().is_after_last(own)) {
+  const auto own_total = [this](std::uint32_t of, Key key) {
+    Counts total;
+    totals_->read(of, {&key, 1}, {&total, 1});
+    return total;
+  };
+  if (!keys.empty() && !reads_.order().is_after_last(own) && given_.is_ahead_of(own, own_total)) {
     ++context_->metrics.reads_refused;
     return std::nullopt;
   }
@@ -289,9 +294,9 @@ bool SumsTaker::is_after(const AnswerOrder& before) {
 
 Time SumsTaker::read(std::uint32_t variable, std::span<const Key> keys, Reads::Done done, Time now) {
   auto give = [this, variable, asked = std::vector(keys.begin(), keys.end()),
-               done = std::move(done)](std::optional<Answer> answer) {
+               done = std::move(done)](std::optional<Answer> answer) mutable {
     if (answer && answer->source != 0) {
-      given_.note(variable, asked, *answer);
+      given_.note(variable, std::move(asked), *answer);
     }
     done(std::move(answer));
   };

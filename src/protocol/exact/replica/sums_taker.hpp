@@ -48,8 +48,8 @@ class SumsTaker {
 
   /// The rest are for keys that it subscribes to, once it has caught up.
   [[nodiscard]] Answer read_own(std::uint32_t variable, std::span<const Key> keys);
-  /// Its own totals, for a user. No later read gives less. Empty while an earlier one may have given more for these
-  /// keys.
+  /// Its own totals, for a user. No later read gives less. Empty while they may lack something that an earlier
+  /// one showed, in any keys.
   [[nodiscard]] std::optional<std::vector<Counts>> show_own(std::uint32_t variable, std::span<const Key> keys);
   /// The same with no check, for a read that began at the order `before`, once is_after() has held for that. Answers
   /// that were given meanwhile overlap it, and so may have more.

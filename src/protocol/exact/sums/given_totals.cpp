@@ -1,43 +1,46 @@
 #include "protocol/exact/sums/given_totals.hpp"
-#include <ranges>
+
+#include <utility>
 
 namespace tallycast {
 
-GivenTotals::Table& GivenTotals::table_of(std::uint32_t variable, Key key) {
-  const std::size_t segment = raw(key) / Segment::kMostKeys;
-  if (variable >= tables_.size() || segment >= tables_[variable].size()) [[unlikely]] {
-    tables_.resize(std::max<std::size_t>(tables_.size(), variable + 1));
-    tables_[variable].resize(segment + 1);
+void GivenTotals::note(std::uint32_t variable, std::vector<Key> keys, const Answer& answer) {
+  // A follower of quiet keys gets the same answer again and again.
+  if (keys.empty() || (!answers_.empty() && answers_.back().variable == variable && answers_.back().keys == keys &&
+                       answers_.back().totals == answer.totals)) {
+    return;
   }
-  return tables_[variable][segment];
-}
-
-void GivenTotals::note(std::uint32_t variable, std::span<const Key> keys, const Answer& answer) {
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    Table& table = table_of(variable, keys[index]);
-    table.latest = {answer.source, answer.version, answer.obtained};
-    table.keys[keys[index]] = {answer.totals[index], table.latest};
+  answers_.push_back({variable, std::move(keys), answer.totals, {answer.source, answer.version, answer.obtained}});
+  for (keys_ += answers_.back().keys.size(); keys_ > kMostKeys; forget_oldest()) {
+    dropped_ = answers_.front().origin;
   }
 }
 
-bool GivenTotals::is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own) {
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    const auto& table = table_of(variable, keys[index]).keys;
-    // Totals wrap, so a larger one is not known to be later.
-    if (const auto found = table.find(keys[index]);
-        found != table.end() && found->second.total != own.totals[index] && !own.covers(found->second.origin)) {
-      return true;
+bool GivenTotals::is_ahead_of(const Answer& own, OwnTotal own_total) {
+  for (forget_covered(own); !dropped_ && !answers_.empty(); forget_oldest()) {
+    Given& given = answers_.front();
+    for (; given.matched < given.keys.size(); ++given.matched) {
+      // Totals wrap, so a larger one is not known to be later.
+      if (own_total(given.variable, given.keys[given.matched]) != given.totals[given.matched]) {
+        return true;
+      }
     }
   }
-  return false;
+  return dropped_.has_value();
 }
 
 void GivenTotals::forget_covered(const Answer& own) {
-  for (Table& table : std::views::join(tables_)) {
-    if (!table.keys.empty() && own.covers(table.latest)) {
-      table = Table();
-    }
+  if (dropped_ && own.covers(*dropped_)) {
+    dropped_.reset();
   }
+  while (!answers_.empty() && own.covers(answers_.front().origin)) {
+    forget_oldest();
+  }
+}
+
+void GivenTotals::forget_oldest() {
+  keys_ -= answers_.front().keys.size();
+  answers_.pop_front();
 }
 
 }  // namespace tallycast

@@ -1,5 +1,7 @@
 #include "protocol/exact/sums/reads.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "protocol/exact/sums/timing.hpp"
@@ -163,7 +165,10 @@ Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, 
   repeats_ = with_one_more_query(repeats_, reads_.size());
   Read& read = reads_[++started_] = {
       .variable = variable, .keys = {keys.begin(), keys.end()}, .done = std::move(done), .began = now, .deadline = now};
+  // A caller that gets an exception is no longer there to be answered.
+  absl::Cleanup forget = [this] { reads_.erase(started_); };
   ask(started_, read, preferred_, now);
+  std::move(forget).Cancel();
   return read.overdue;
 }
 

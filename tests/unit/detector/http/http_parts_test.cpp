@@ -77,6 +77,27 @@ TEST(SharedRun, NoResultIsOlderThanItsCallAndWaitersShareOne) {
   EXPECT_LT(runs, kCallers / 2);
 }
 
+TEST(Connections, NoTokenKeepsOthersOutAndARevokedOneKeepsNoPlace) {
+  constexpr unsigned kLimit = 16;
+  std::string revoked;
+  Connections connections(kLimit, [&](const std::string& token) { return token != revoked; });
+  // No file has such a number, so an eviction ends nothing.
+  int socket = -1;
+  const auto places_for = [&](const std::string& token) {
+    for (unsigned taken = 0;; ++taken) {
+      connections.opened(--socket, 0);
+      if (!connections.trust(socket, token)) {
+        return taken;
+      }
+    }
+  };
+  EXPECT_EQ(places_for("first"), kLimit);
+  EXPECT_EQ(places_for("second"), kLimit / 2);
+  EXPECT_EQ(places_for("first"), 0U);
+  revoked = "first";
+  EXPECT_EQ(places_for("second"), kLimit / 2);
+}
+
 TEST(Connections, TheirLimitLeavesTheNodeItsOwnFilesAndThreads) {
   EXPECT_EQ(connections_within(4096, UINT64_MAX), kMaxConnections);
   EXPECT_LE(kSocketsPerConnection * connections_within(1024, UINT64_MAX), 512);
