@@ -19,9 +19,10 @@ Only the last was built. The others were rejected on reading the code, and have 
 | Keep the answers, and compare them when a local read asks. | Chosen. |
 
 A local read walks the kept answers from the oldest. It passes one that the own copy is proved to hold, or whose totals all equal the own ones, since that showed nothing new. Each total is found equal only once.
-The queue has at most 262,144 keys, which take 5 MiB. Past that, the oldest answers keep only their place in the order, and must be proved to be held. An answer that repeats the last one is not kept.
+A publish has one variable, so each variable has a queue of its own. One for all of them was tried first, and refused a read that an existing test rightly expects.
+A queue has at most 262,144 keys, which take 5 MiB. Past that, the oldest answers keep only their place in the order, and must be proved to be held. An answer that repeats the last one is not kept.
 
 ## What it cost
 
-While any caller of a replica reads busy keys from a witness more often than rollups come, every local read of that shard is refused there. Before, only those keys were.
+While any caller of a replica reads busy keys from a witness more often than rollups come, every local read of that variable and shard is refused there. Before, only those keys were.
 The benchmark's readers do that, so expect fewer of their local reads to have a total to check. They then take the age from a read of no keys, which is never refused. The share was not measured.

@@ -75,8 +75,8 @@ enum class Outcome : std::uint8_t {
   kSaved,
   /// Never applied anywhere.
   kRefused,
-  /// The replica stopped first, or this is the child of a fork(). All of the counts end up at every subscriber, or
-  /// none at any.
+  /// The replica stopped or ran out of memory first, or this is the child of a fork(). All of the counts end up at
+  /// every subscriber, or none at any.
   kUnknown,
 };
 
@@ -144,15 +144,17 @@ class Variable {
   /// Sends the counts after those of earlier calls: at once if those are few and saved, and otherwise with the next
   /// tick. They are saved, and can be read, all together or not at all. Refused at once while the replica is not
   /// registered in the keys' shard, has a full window of unsaved updates there, has one that no switch answers or that
-  /// has been unsaved for 1 s, or must slow down for a queue. Throws Error for a key out of range, keys of several
-  /// shards, over kMaxPublishEntries entries, or counts that are negative(). With no times, the counts enter the totals
-  /// but no rate.
+  /// has been unsaved for 1 s, or must slow down for a queue, and while half a million entries wait for its tick. A
+  /// lack of memory refuses it or throws std::bad_alloc, and adds nothing. Throws Error for a key out of range, keys of
+  /// several shards, over kMaxPublishEntries entries, or counts that are negative(). With no times, the counts enter
+  /// the totals but no rate.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
   /// The same for counts that passed at unknown moments between two times. They prove a rate only in spans that hold
   /// both. Times that are yet to come count as now.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries, Time from, Time to) const;
   /// Takes any number of entries in any shards, and makes as few publishes of them as it can. Each has its own outcome,
-  /// so some may be saved and others not. Throws Error, and publishes nothing, for a bad key or bad counts.
+  /// so some may be saved and others not. Throws Error for a bad key or bad counts. If it throws, it has published
+  /// nothing.
   [[nodiscard]] std::vector<PublishPart> publish_in_parts(std::span<const Entry> entries,
                                                           std::optional<Period> passed = std::nullopt) const;
 
@@ -169,7 +171,7 @@ class Variable {
   [[nodiscard]] OptionalReading read(std::span<const Key> keys, std::optional<Duration> max_age = {}) const;
   /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
   /// are up to about 0.7 s old, or 2 s under the heaviest load. It gives nothing while they lack something that read()
-  /// has shown, in any key of these shards.
+  /// has shown, in any of the variable's keys in these shards.
   [[nodiscard]] OptionalReading read_local(std::span<const Key> keys, std::optional<Duration> max_age = {}) const;
 
   [[nodiscard]] Watch& watch() const;

@@ -25,7 +25,7 @@ typedef struct tallycast_follower tallycast_follower;
 
 typedef enum tallycast_result {
   TALLYCAST_OK = 0,
-  /// A bad argument. Nothing has changed.
+  /// A bad argument, or a lack of memory. Nothing has changed.
   TALLYCAST_ERROR,
   /// There are no totals to give: the replica has not caught up, or no witness answered.
   TALLYCAST_NOT_READY,
@@ -114,6 +114,7 @@ tallycast_result tallycast_set_threads(const unsigned* cores, size_t count, int 
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count);
 /// Reads the cluster file again, and takes in its limits and the replicas that were added or retired. Call it after
 /// each such change, since answers are fresh only while enough of the listed replicas publish. Others need a restart.
+/// It gives TALLYCAST_UNKNOWN if memory ran out, and is safe to repeat.
 tallycast_result tallycast_reload(tallycast_replica* replica);
 /// Whether the replica has caught up and may publish.
 bool tallycast_ready(const tallycast_replica* replica);
@@ -126,7 +127,7 @@ tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms);
 
 tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name);
 /// Makes sure that the running cluster has this variable, with at least so many keys. `schema` may be NULL. It gives
-/// TALLYCAST_UNKNOWN if two witnesses did not answer in time, and is safe to repeat.
+/// TALLYCAST_UNKNOWN if two witnesses did not answer in time or memory ran out, and is safe to repeat.
 tallycast_result tallycast_declare(tallycast_replica* replica, const char* name, uint32_t keys, const char* schema,
                                    uint32_t limit_ms);
 /// Learns of the variables and keys that others have declared, as that call also does. Adders take the new keys too.
@@ -187,7 +188,7 @@ tallycast_result tallycast_publish_in_parts(tallycast_variable* variable, const 
 /// It gives TALLYCAST_REFUSED as tallycast_publish() would, and while 65,536 outcomes have yet to be taken.
 tallycast_result tallycast_submit(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                   const tallycast_period* passed, uint64_t tag);
-/// Whether the counts of this thread's last publish entered rates as well as the totals.
+/// Whether all counts of this thread's last publish entered rates as well as the totals.
 bool tallycast_last_in_rates(void);
 /// The acknowledgments of this thread's last publish that waited, one for each saved update that carried some of its
 /// counts. Writes up to `size` of them, and returns how many there are.
@@ -199,7 +200,7 @@ size_t tallycast_last_acks(tallycast_ack* acks, size_t size);
 tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                 tallycast_counts* totals, tallycast_freshness* freshness);
 /// The same from the replica's own memory, so it never waits for another node. With sums it gives
-/// TALLYCAST_NOT_READY while that lacks something that tallycast_read has shown, in any key of these shards.
+/// TALLYCAST_NOT_READY while that lacks something that tallycast_read has shown of the variable.
 tallycast_result tallycast_read_local(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                       tallycast_counts* totals, tallycast_freshness* freshness);
 /// As those two, with `max_age_ms` in place of the cluster's freshness bound. It must be above zero.

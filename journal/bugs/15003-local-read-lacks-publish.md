@@ -16,7 +16,7 @@ Since [1401](1401-local-read-behind-read.md), a local read was compared only wit
 
 ## Fix
 
-It is refused while the replica's own totals lack anything that an earlier answer showed, in any key of that shard. [The design](../local-reads-in-order.md) has the options and the cost.
+It is refused while the replica's own totals lack anything that an earlier answer showed, in any key of that variable and shard. [The design](../local-reads-in-order.md) has the options and the cost.
 
 ## Test
 

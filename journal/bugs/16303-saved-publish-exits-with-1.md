@@ -16,8 +16,8 @@ It printed before it chose its status, and a failure to print was an exception l
 
 ## Fix
 
-One function writes the output of a call that changes something, and it cannot throw. If the call succeeded and its output is lost, the status is 3, and standard error says which it was. `variables add` and `grow` on a running cluster use it too.
+The command prints as all others now do, with functions that cannot throw. If the call succeeded and its output is lost, the status is 5. Any other failure after the answer gives 3.
 
 ## Test
 
-`test_a_saved_publish_whose_output_is_lost_exits_with_3` in tests/cluster/test_thin_clients.py.
+`test_a_saved_publish_whose_output_is_lost_exits_with_5` in tests/cluster/test_thin_clients.py.

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "c/handles.hpp"
@@ -18,24 +20,34 @@ constexpr std::size_t kMostAdds = std::size_t{1} << 24U;
 
 /// What a thread's last calls have left for it to ask for.
 struct Last {
+  /// Null if `error` has the cause.
+  const char* fixed_error = nullptr;
   std::string error;
-  std::vector<tallycast_ack> acks;
+  /// Of each part.
+  std::vector<std::vector<Ack>> acks;
   bool in_rates = false;
   Freshness freshness;
 };
 
-// A thread's objects end before the `atexit` handlers and destructors of globals, which may still make calls. Those get
-// a new `Last`, which is never freed.
+// A thread's objects end before the `atexit` handlers and destructors of globals, which may still make calls. So this
+// one is only emptied. It is not on the heap, which may be full.
 Last& last() {
+  alignas(Last) thread_local std::array<std::byte, sizeof(Last)> place;
   thread_local Last* of_thread = nullptr;
-  thread_local bool is_owned = false;
   if (of_thread == nullptr) {
-    of_thread = std::make_unique<Last>().release();
-  }
-  if (!std::exchange(is_owned, true)) {
-    thread_local const absl::Cleanup owner = [] { std::unique_ptr<Last>(std::exchange(of_thread, nullptr)).reset(); };
+    of_thread = std::construct_at(reinterpret_cast<Last*>(place.data()));
+    thread_local const absl::Cleanup owner = [] { std::ignore = std::exchange(*of_thread, {}); };
   }
   return *of_thread;
+}
+
+void note_error(const std::exception& error) noexcept try {
+  last().fixed_error = "there is not enough memory";
+  if (dynamic_cast<const std::bad_alloc*>(&error) == nullptr) {
+    last().error = error.what();
+    last().fixed_error = nullptr;
+  }
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): that has been noted.
 }
 
 template <typename Result>
@@ -43,9 +55,21 @@ Result guarded(Result failure, const auto& work) noexcept {
   try {
     return work();
   } catch (const std::exception& error) {
-    last().error = error.what();
+    note_error(error);
     return failure;
   }
+}
+
+/// For work that is safe to repeat, and that may have changed something by the time it runs out of memory.
+tallycast_result guarded_change(const auto& work) noexcept {
+  return guarded(TALLYCAST_ERROR, [&] {
+    try {
+      return work();
+    } catch (const std::bad_alloc& error) {
+      note_error(error);
+      return TALLYCAST_UNKNOWN;
+    }
+  });
 }
 
 [[noreturn]] void refuse_null(std::string_view name) { throw Error(fmt::format("{} is NULL", name)); }
@@ -110,7 +134,8 @@ std::string problems_of(const tallycast_replica& replica) {
   try {
     return fmt::to_string(fmt::join(replica.open->problems(), "\n"));
   } catch (const Error& error) {
-    return last().error = error.what();
+    note_error(error);
+    return error.what();
   }
 }
 
@@ -138,23 +163,27 @@ std::future<PublishResult> begin_publish(const tallycast_variable* variable, std
   return passed ? target.publish(converted(entries), passed->from, passed->to) : target.publish(converted(entries));
 }
 
+/// Call it before the counts are given, since nothing may fail after that.
+void expect_parts(std::size_t entries) {
+  last().acks.clear();
+  last().in_rates = false;
+  last().acks.reserve((entries / kMaxPublishEntries) + kMaxShards);
+}
+
 /// Adds the acknowledgments to those of the thread's last call.
 tallycast_result await(std::future<PublishResult>& result, Time limit) {
   if (result.wait_for(limit - Clock::now()) != std::future_status::ready) {
     return TALLYCAST_UNKNOWN;
   }
-  const auto [outcome, acks, in_rates] = result.get();
-  for (const Ack& ack : acks) {
-    last().acks.push_back({raw(ack.epoch), raw(ack.sequence), raw(ack.topic)});
-  }
-  return c::result_of(outcome);
+  PublishResult settled = result.get();
+  last().acks.push_back(std::move(settled.acks));
+  return c::result_of(settled.outcome);
 }
 
 tallycast_result publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                          std::optional<Period> passed, uint32_t limit_ms) {
-  last().acks.clear();
-  last().in_rates = false;
   return guarded(TALLYCAST_ERROR, [&] {
+    expect_parts(0);
     auto result = begin_publish(variable, given(entries, count, "entries"), passed);
     last().in_rates = ReplicaDriver::last_in_rates();
     return await(result, Clock::now() + std::chrono::milliseconds(limit_ms));
@@ -169,7 +198,10 @@ using tallycast::guarded;
 using tallycast::opened;
 using tallycast::owner_of;
 
-const char* tallycast_last_error() { return tallycast::last().error.c_str(); }
+const char* tallycast_last_error() {
+  const tallycast::Last& last = tallycast::last();
+  return last.fixed_error != nullptr ? last.fixed_error : last.error.c_str();
+}
 
 tallycast_result tallycast_topic_of(const char* cluster_file, const char* variable, uint32_t key, uint32_t* topic) {
   return guarded(TALLYCAST_ERROR, [&] {
@@ -212,7 +244,7 @@ tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const u
 }
 
 tallycast_result tallycast_reload(tallycast_replica* replica) {
-  return guarded(TALLYCAST_ERROR, [&] {
+  return tallycast::guarded_change([&] {
     opened(replica).reload();
     return TALLYCAST_OK;
   });
@@ -234,7 +266,7 @@ size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t s
 
 tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms) {
   const std::unique_ptr<tallycast_replica> owned(replica);
-  return guarded(TALLYCAST_ERROR, [&] {
+  return tallycast::guarded_change([&] {
     if (!owned) {
       return TALLYCAST_OK;
     }
@@ -249,7 +281,7 @@ tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const ch
 
 tallycast_result tallycast_declare(tallycast_replica* replica, const char* name, uint32_t keys, const char* schema,
                                    uint32_t limit_ms) {
-  return guarded(TALLYCAST_ERROR, [&] {
+  return tallycast::guarded_change([&] {
     const tallycast::VariableSpec spec{given(name, "name"), keys, 1, schema != nullptr ? schema : ""};
     return opened(replica).follow_variables(
         opened(replica).replica().declare(spec, std::chrono::milliseconds(limit_ms)));
@@ -257,7 +289,7 @@ tallycast_result tallycast_declare(tallycast_replica* replica, const char* name,
 }
 
 tallycast_result tallycast_refresh_variables(tallycast_replica* replica, uint32_t limit_ms) {
-  return guarded(TALLYCAST_ERROR, [&] {
+  return tallycast::guarded_change([&] {
     return opened(replica).follow_variables(
         opened(replica).replica().refresh_variables(std::chrono::milliseconds(limit_ms)));
   });
@@ -349,16 +381,15 @@ tallycast_result tallycast_publish_between(tallycast_variable* variable, const t
 tallycast_result tallycast_publish_in_parts(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                             const tallycast_period* passed, uint32_t limit_ms,
                                             tallycast_result* outcomes) {
-  tallycast::last().acks.clear();
-  tallycast::last().in_rates = false;
   return guarded(TALLYCAST_ERROR, [&] {
+    tallycast::expect_parts(count);
     const std::span by_entry = given(outcomes, count, "outcomes");
     const tallycast::Time limit = tallycast::Clock::now() + std::chrono::milliseconds(limit_ms);
     std::vector<tallycast::PublishPart> parts =
         given(variable, "variable")
             ->variable.publish_in_parts(tallycast::converted(given(entries, count, "entries")),
                                         tallycast::period_of(passed));
-    tallycast::last().in_rates = !parts.empty() && tallycast::ReplicaDriver::last_in_rates();
+    tallycast::last().in_rates = tallycast::ReplicaDriver::last_in_rates();
     std::optional<tallycast_result> common;
     for (tallycast::PublishPart& part : parts) {
       const tallycast_result outcome = tallycast::await(part.result, limit);
@@ -385,7 +416,14 @@ tallycast_result tallycast_submit(tallycast_variable* variable, const tallycast_
 bool tallycast_last_in_rates(void) { return tallycast::last().in_rates; }
 
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size) {
-  return tallycast::hand_over(tallycast::last().acks, acks, size);
+  size_t count = 0;
+  for (const tallycast::Ack& ack : std::views::join(tallycast::last().acks)) {
+    if (acks != nullptr && count < size) {
+      std::span(acks, size)[count] = {raw(ack.epoch), raw(ack.sequence), raw(ack.topic)};
+    }
+    ++count;
+  }
+  return count;
 }
 
 tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <condition_variable>
 #include <mutex>
 
 #include "runtime/os/thread.hpp"
@@ -29,13 +28,15 @@ KeyFollower::KeyFollower(const Variable& variable, std::vector<Key> keys, Durati
 void KeyFollower::run(Duration interval, Duration max_age, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock held(mutex);
-  std::condition_variable_any stopped;
   while (!stop.stop_requested()) {
     const Time next = Clock::now() + interval;
-    if (const std::optional<Reading> reading = variable_.read(keys_, max_age)) {
-      keep(*reading);
+    try {
+      if (const std::optional<Reading> reading = variable_.read(keys_, max_age)) {
+        keep(*reading);
+      }
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the last answer ages, as if none had come.
     }
-    stopped.wait_for(held, stop, next - Clock::now(), [] { return false; });
+    stopped_.wait_for(held, stop, next - Clock::now(), [] { return false; });
   }
 }
 

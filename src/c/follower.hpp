@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <thread>
 #include <vector>
 
@@ -57,6 +58,7 @@ class KeyFollower {
   /// Each is written beside the last, and then counted.
   std::array<Answer, 2> kept_;
   std::atomic<std::uint64_t> answers_{0};
+  std::condition_variable_any stopped_;
   std::jthread thread_;
 };
 

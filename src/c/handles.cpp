@@ -54,8 +54,8 @@ OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path&
 }
 
 void OpenReplica::make_handles() {
-  const std::vector<VariableSpec> before = std::exchange(known_, replica_.variables());
-  for (const VariableSpec& spec : known_) {
+  std::vector<VariableSpec> learned = replica_.variables();
+  for (const VariableSpec& spec : learned) {
     const Variable variable = replica_.variable(spec.name);
     const std::uint32_t index = variable.index();
     const std::scoped_lock held(taking_);
@@ -64,10 +64,11 @@ void OpenReplica::make_handles() {
     }
     KeyNews& news = variables_[index].news;
     news.grow(spec.keys);
-    if (detectors_.all().contains(index) && spec.keys > before[index].keys) {
+    if (detectors_.all().contains(index) && spec.keys > known_[index].keys) {
       replica_.exclusively([&] { note_earlier_flags(*detectors_.all().at(index), news); });
     }
   }
+  known_ = std::move(learned);
 }
 
 tallycast_variable& OpenReplica::variable(std::string_view name) {

@@ -29,42 +29,41 @@ bool Submissions::submit(const std::function<std::future<PublishResult>()>& publ
   if (untaken_ >= kMostUntaken) {
     return false;
   }
-  // This may fail, so it comes before the counts are added.
+  // These may fail, so they come before the counts are added.
   if (const std::scoped_lock held(mutex_); !thread_.joinable()) {
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); }, "tc-outcomes");
   }
-  std::shared_future<PublishResult> result = publish();
+  std::list<Pending> one{{.event = event}};
+  const std::shared_future<PublishResult>& result = one.front().result = publish();
   if (is_settled(result) && result.get().outcome == Outcome::kRefused) {
     return false;
   }
   const std::scoped_lock held(mutex_);
   ++untaken_;
-  new_.push_back({std::move(result), event});
+  new_.splice(new_.end(), one);
   submitted_.notify_one();
   return true;
 }
 
 void Submissions::run(const std::stop_token& stop) {
-  std::vector<Pending> pending;
+  std::list<Pending> pending;
   std::unique_lock held(mutex_);
   while (submitted_.wait(held, stop, [&] { return !pending.empty() || !new_.empty(); }) && !stop.stop_requested()) {
-    std::vector<Pending> more = std::exchange(new_, {});
+    pending.splice(pending.end(), new_);
     held.unlock();
-    std::ranges::move(more, std::back_inserter(pending));
     pending.front().result.wait_for(kPatienceWithOldest);
-    std::vector<tallycast_event> events;
-    std::erase_if(pending, [&events](const Pending& one) {
-      if (!is_settled(one.result)) {
-        return false;
+    std::list<Pending> settled;
+    for (auto next = pending.begin(); next != pending.end();) {
+      if (const auto one = next++; is_settled(one->result)) {
+        const std::shared_future<PublishResult> result = std::move(one->result);
+        one->event.result = result_of(result.get().outcome);
+        one->event.in_rates = result.get().in_rates;
+        settled.splice(settled.end(), pending, one);
       }
-      events.push_back(one.event);
-      events.back().result = result_of(one.result.get().outcome);
-      events.back().in_rates = one.result.get().in_rates;
-      return true;
-    });
+    }
     held.lock();
-    if (!events.empty()) {
-      settled_.insert(settled_.end(), events.begin(), events.end());
+    if (!settled.empty()) {
+      settled_.splice(settled_.end(), settled);
       bell_->ring();
     }
   }
@@ -73,7 +72,7 @@ void Submissions::run(const std::stop_token& stop) {
 void Submissions::take(std::span<tallycast_event>& room) {
   const std::scoped_lock held(mutex_);
   for (; !room.empty() && !settled_.empty(); room = room.subspan(1), settled_.pop_front(), --untaken_) {
-    room.front() = settled_.front();
+    room.front() = settled_.front().event;
   }
 }
 

@@ -2,12 +2,11 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <span>
 #include <thread>
-#include <vector>
 
 #include "c/bell.hpp"
 #include "tallycast/replica.hpp"
@@ -23,7 +22,7 @@ class Submissions {
 
   /// Calls `publish`, unless too many outcomes have not been taken. False if it does not, or if that is refused at
   /// once. Otherwise `event` gets the outcome.
-  bool submit(const std::function<std::future<PublishResult>()>& publish, const tallycast_event& event);
+  [[nodiscard]] bool submit(const std::function<std::future<PublishResult>()>& publish, const tallycast_event& event);
   /// Writes events to the front of `room`, and takes those places off it.
   void take(std::span<tallycast_event>& room);
 
@@ -39,8 +38,9 @@ class Submissions {
   std::atomic<std::size_t> untaken_{0};
   std::mutex mutex_;
   std::condition_variable_any submitted_;
-  std::vector<Pending> new_;
-  std::deque<tallycast_event> settled_;
+  /// A call passes from one list to the next, which takes no memory.
+  std::list<Pending> new_;
+  std::list<Pending> settled_;
   std::jthread thread_;
 };
 

@@ -6,10 +6,10 @@
 #include <fmt/format.h>
 
 #include <fstream>
-#include <iostream>
 #include <sstream>
 #include <thread>
 
+#include "cli/output.hpp"
 #include "cli/running.hpp"
 #include "detector/api/counts_request.hpp"
 #include "detector/api/variables_api.hpp"
@@ -23,7 +23,6 @@ using detector::HttpAnswer;
 using detector::Json;
 namespace http_status = detector::http_status;
 
-constexpr int kUnknownOutcome = 3;
 constexpr Duration kVariablesPatience = 3 * detector::kVariablesLimit;
 
 HttpAnswer ask(const ThinOptions& options, Call call) {
@@ -33,18 +32,14 @@ HttpAnswer ask(const ThinOptions& options, Call call) {
 
 Json body_of(HttpAnswer answer) { return answer.ok() ? std::move(answer.body) : throw Error(answer.error()); }
 
-/// For a call that changes something. Status 1 says that nothing has changed, so a failure to print must not give it.
-int exit_status_of(const HttpAnswer& answer, const std::string& output) {
-  const bool is_written = std::fputs(output.c_str(), stdout) >= 0 && std::fflush(stdout) == 0;
+/// For a call that changes something.
+int exit_status_of(const HttpAnswer& answer) {
   if (answer.is_lost || answer.status == http_status::kTimedOut || answer.status == http_status::kInternal) {
-    std::cerr << "tallycast: the outcome is unknown: " << answer.error() << '\n';
-    return kUnknownOutcome;
+    warn("tallycast: the outcome is unknown: {}\n", answer.error());
+    return kOutcomeUnknown;
   }
   body_of(answer);
-  if (!is_written) {
-    std::cerr << "tallycast: the call has succeeded, but its output cannot be written\n";
-  }
-  return is_written ? 0 : kUnknownOutcome;
+  return 0;
 }
 
 /// A list on standard input may have white space between its parts.
@@ -112,17 +107,18 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
   const detector::HttpQuery query{{"variable", options.name},
                                   {"keys", fmt::to_string(options.keys)},
                                   {"schema", change == VariableChange::kAdd ? options.schema : old.schema}};
-  const HttpAnswer answer =
-      client.ask(witness, {detector::kDeclarePath, query, detector::Method::kPost, "", kVariablesPatience});
-  return exit_status_of(answer, answer.ok() ? fmt::format("{:?} has {} keys. Leave the cluster file as it is.\n",
-                                                          options.name, options.keys)
-                                            : "");
+  const int status = exit_status_of(
+      client.ask(witness, {detector::kDeclarePath, query, detector::Method::kPost, "", kVariablesPatience}));
+  if (status == 0) {
+    tell("{:?} has {} keys. Leave the cluster file as it is.\n", options.name, options.keys);
+  }
+  return status;
 }
 
 int list_variables(const ThinOptions& options) {
   const Json list = body_of(ask(options, {detector::kVariablesPath}));
   for (const Json& one : list.at("variables")) {
-    fmt::print("{} {}\n", one.at("name").get<std::string>(), one.at("keys").dump());
+    tell("{} {}\n", one.at("name").get<std::string>(), one.at("keys").dump());
   }
   return 0;
 }
@@ -145,8 +141,7 @@ int follow_variable(const ThinOptions& options) {
       print_totals(call, body_of(answer), last);
       last = answer.body;
     } else {
-      fmt::print(stderr, "{}",
-                 trouble == answer.error() ? "" : fmt::format("tallycast: waiting: {}\n", answer.error()));
+      warn("{}", trouble == answer.error() ? "" : fmt::format("tallycast: waiting: {}\n", answer.error()));
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
     trouble = answer.error();
@@ -170,13 +165,15 @@ int publish_to_variable(const ThinOptions& options) {
     call.query.emplace_back("split", "true");
   }
   const HttpAnswer answer = ask(options, call);
-  std::string outcomes;
-  for (const Json& part : answer.body.is_object() ? answer.body.value("parts", Json::array()) : Json::array()) {
-    for (const Json& item : part.at("items")) {
-      outcomes += fmt::format("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());
+  const int listed = after_commit([&] {
+    for (const Json& part : answer.body.is_object() ? answer.body.value("parts", Json::array()) : Json::array()) {
+      for (const Json& item : part.at("items")) {
+        tell("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());
+      }
     }
-  }
-  return exit_status_of(answer, outcomes);
+    return 0;
+  });
+  return std::max(listed, exit_status_of(answer));
 }
 
 }  // namespace tallycast::cli

@@ -128,7 +128,7 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
 
 
 @pytest.mark.parametrize("items", [1, 1000])
-def test_a_saved_publish_whose_output_is_lost_exits_with_3(library, monkeypatch, items):
+def test_a_saved_publish_whose_output_is_lost_exits_with_5(library, monkeypatch, items):
     monkeypatch.setenv("TALLYCAST_URL", library.url)
     monkeypatch.setenv("TALLYCAST_TOKEN", library.token)
 
@@ -138,7 +138,7 @@ def test_a_saved_publish_whose_output_is_lost_exits_with_3(library, monkeypatch,
             done = subprocess.run(argv, stdout=full, stderr=subprocess.PIPE, text=True, timeout=PATIENCE_S)
         return "refused" not in done.stderr and done
 
-    assert eventually(publish).returncode == 3
+    assert eventually(publish).returncode == 5
     with tallycast.Client(library.url, library.token) as client:
         await_totals(client.variable("requests"), {7: (1500 * items, items)})
 

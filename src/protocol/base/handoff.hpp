@@ -1,6 +1,8 @@
 // Work that one thread leaves for another.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -31,11 +33,12 @@ class Handoff {
     return true;
   }
 
+  /// A task that throws is done too.
   void run() {
     const std::size_t left = left_.load(std::memory_order_acquire);
     for (std::size_t next = done_.load(std::memory_order_relaxed); next != left; ++next) {
+      const absl::Cleanup count = [&] { done_.store(next + 1, std::memory_order_release); };
       (*++last_done_)();
-      done_.store(next + 1, std::memory_order_release);
     }
   }
 

@@ -29,7 +29,11 @@ std::size_t before_mark(std::span<const PackedAdds::Word> words) {
 /// go to a wide cell, so that none is collected before an earlier one.
 class Adder::Overflow {
  public:
-  Overflow(std::uint32_t keys, Touch touch) : tables_(keys, touch) {}
+  /// Collecting takes no memory, since a failure half way would lose counts.
+  Overflow(std::uint32_t keys, Touch touch) : tables_(keys, touch) {
+    taken_.reserve(kTakenAtOnce + 64);
+    taken_wide_.reserve(kTakenAtOnce + 64);
+  }
 
   void grow(std::uint32_t keys) { tables_.grow(keys, Touch::kLater); }
 

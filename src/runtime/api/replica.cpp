@@ -1,11 +1,11 @@
 #include "tallycast/replica.hpp"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <unordered_map>
 
 #include "runtime/threads/replica_driver.hpp"
 
@@ -44,6 +44,14 @@ std::span<const Entry> one_call(const Variable& variable, const ShardMap& map, s
                     raw(pair[0].key), raw(pair[1].key)));
   }
   return entries;
+}
+
+std::future<PublishResult> publish_whole(ReplicaDriver& driver, std::uint32_t variable, std::span<const Entry> entries,
+                                         std::optional<Period> passed) {
+  std::promise<PublishResult> promise;
+  std::future<PublishResult> result = promise.get_future();
+  ReplicaDriver::last_in_rates() = driver.publish(variable, entries, passed, promise);
+  return result;
 }
 
 void require_subscribed(const Variable& variable, std::span<const Key> keys) {
@@ -87,7 +95,7 @@ void Variable::withdraw_held(std::span<const Entry> entries) const {
   if (entries.empty()) {
     return;
   }
-  absl::flat_hash_map<Key, Counts> withdrawn;
+  std::unordered_map<Key, Counts> withdrawn;
   for (const auto& [key, counts] : entries) {
     withdrawn[key] += counts;
   }
@@ -111,11 +119,11 @@ void Variable::note_omitted() const { driver_->ticks().note_omitted(index_); }
 Shortfall Variable::shortfall() const { return driver_->fast().shortfall(index_); }
 
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
-  return driver_->publish(index_, one_call(*this, driver_->map(), entries), std::nullopt);
+  return publish_whole(*driver_, index_, one_call(*this, driver_->map(), entries), std::nullopt);
 }
 
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries, Time from, Time to) const {
-  return driver_->publish(index_, one_call(*this, driver_->map(), entries), Period{from, to});
+  return publish_whole(*driver_, index_, one_call(*this, driver_->map(), entries), Period{from, to});
 }
 
 std::vector<PublishPart> Variable::publish_in_parts(std::span<const Entry> entries,
@@ -133,12 +141,18 @@ std::vector<PublishPart> Variable::publish_in_parts(std::span<const Entry> entri
     }
     parts[*place].entries.push_back(nth);
   }
+  // Once the first part has been taken, nothing may throw.
+  std::vector<std::promise<PublishResult>> promises(parts.size());
   std::vector<Entry> own;
-  for (PublishPart& part : parts) {
+  own.reserve(std::min(entries.size(), kMaxPublishEntries));
+  bool in_rates = !parts.empty();
+  for (auto promise = promises.begin(); PublishPart & part : parts) {
     own.clear();
     std::ranges::transform(part.entries, std::back_inserter(own), [&](std::size_t nth) { return entries[nth]; });
-    part.result = driver_->publish(index_, own, passed);
+    part.result = promise->get_future();
+    in_rates = driver_->publish(index_, own, passed, *promise++) && in_rates;
   }
+  ReplicaDriver::last_in_rates() = in_rates;
   return parts;
 }
 
@@ -215,7 +229,7 @@ bool Replica::stop(Duration limit) { return self_->stop(limit); }
 
 bool Replica::caught_up() const {
   const auto held = self_->lock();
-  return self_->totals().caught_up();
+  return !self_->lacks_memory() && self_->totals().caught_up();
 }
 
 bool Replica::caught_up_in_any_shard() const {
@@ -225,7 +239,7 @@ bool Replica::caught_up_in_any_shard() const {
 
 Freshness Replica::freshness() const {
   const auto held = self_->lock();
-  return self_->totals().freshness(Clock::now());
+  return self_->lacks_memory() ? Freshness{} : self_->totals().freshness(Clock::now());
 }
 
 std::vector<Position> Replica::positions() const {

@@ -1,6 +1,8 @@
 #include "runtime/disk/file_keeper.hpp"
 
+#include <dirent.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <condition_variable>
@@ -35,12 +37,14 @@ std::shared_ptr<std::mutex> turn_to_write(const fs::path& file) {
   return turn;
 }
 
-/// A process that is killed in replace_file() leaves one.
+/// A process that is killed in replace_file() leaves one. A directory_iterator ends the process if it finds no memory.
 void remove_drafts(const fs::path& file) {
-  std::error_code ignored;
-  for (fs::directory_iterator entry(file.parent_path(), ignored); entry != end(entry); entry.increment(ignored)) {
-    if (entry->path().extension() == ".new" && entry->path().stem().stem() == file.filename()) {
-      remove(entry->path(), ignored);
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::opendir(file.parent_path().c_str()), &::closedir);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has this stream.
+  while (const dirent* const entry = folder ? ::readdir(folder.get()) : nullptr) {
+    const fs::path name(std::data(entry->d_name));
+    if (name.extension() == ".new" && name.stem().stem() == file.filename()) {
+      ::unlink((file.parent_path() / name).c_str());
     }
   }
 }
@@ -79,6 +83,9 @@ struct FileKeeper::Shared {
     std::string cause;
     try {
       write(file, *contents);
+    } catch (const std::bad_alloc&) {
+      // So short a text takes no memory.
+      cause = "no memory";
     } catch (const std::exception& error) {
       cause = error.what();
     }

@@ -1,7 +1,6 @@
 // A node's UDP socket, with batched sends and receives and segmentation offload.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -12,6 +11,7 @@
 #include <mutex>
 #include <numeric>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/base/pages.hpp"
@@ -90,7 +90,7 @@ class Socket {
   std::deque<sockaddr_in> learned_{sockaddr_in{}};
   /// By shard. They point into `learned_`.
   std::vector<std::atomic<const sockaddr_in*>> addresses_;
-  absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
+  std::unordered_map<std::uint64_t, NodeId> nodes_;
   sockaddr_in own_{};
   /// By Queue.
   std::deque<Descriptor> queues_;

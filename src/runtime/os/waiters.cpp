@@ -1,25 +1,35 @@
 #include "runtime/os/waiters.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace tallycast {
 
 void Waiters::Waiter::end(Outcome outcome) {
-  on_fork.cancel([&] {
-    promise.set_value({outcome, outcome == Outcome::kSaved ? std::move(acks) : std::vector<Ack>{}, in_rates});
-  });
+  if (on_fork.is_pending()) {
+    on_fork.cancel([&] {
+      promise.set_value({outcome, outcome == Outcome::kSaved ? std::move(acks) : std::vector<Ack>{}, in_rates});
+    });
+  }
 }
 
-std::future<PublishResult> Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
-                                        bool in_rates) {
-  Waiter& waiter = *unpublished_.emplace_back(std::make_shared<Waiter>());
-  waiter.variable = variable;
-  waiter.number = number;
-  std::ranges::transform(entries, std::back_inserter(waiter.keys), &Entry::key);
-  std::ranges::sort(waiter.keys);
-  waiter.in_rates = in_rates;
-  return waiter.promise.get_future();
+bool Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::promise<PublishResult>& promise,
+                  absl::FunctionRef<std::optional<Taken>()> commit) {
+  auto waiter = std::make_shared<Waiter>();
+  waiter->variable = variable;
+  waiter->keys.resize(entries.size());
+  std::ranges::transform(entries, waiter->keys.begin(), &Entry::key);
+  std::ranges::sort(waiter->keys);
+  unpublished_.reserve(std::bit_ceil(unpublished_.size() + 1));
+  const std::optional<Taken> taken = commit();
+  if (taken) {
+    waiter->number = taken->number;
+    waiter->in_rates = taken->in_rates;
+    waiter->promise.swap(promise);
+    unpublished_.push_back(std::move(waiter));
+  }
+  return taken.has_value();
 }
 
 void Waiters::on_published(const PublishedUpdate& update) {
@@ -33,8 +43,8 @@ void Waiters::on_published(const PublishedUpdate& update) {
     if (waiter->variable == update.variable) {
       const auto key = std::ranges::lower_bound(waiter->keys, update.entries.front().key);
       if (key != waiter->keys.end() && *key <= update.entries.back().key) {
-        waiter->last_update = update.id.number;
         awaited_.emplace_back(update.id.number, waiter);
+        waiter->last_update = update.id.number;
       }
     }
   }
@@ -56,15 +66,22 @@ void Waiters::on_saved(const Ack& ack) {
 
 void Waiters::abandon(bool all) {
   end_turn();
-  for (const auto& [number, waiter] : std::exchange(awaited_, {})) {
-    if (waiter->last_update == number) {
-      waiter->end(Outcome::kUnknown);
-    }
+  for (; !awaited_.empty(); awaited_.pop_front()) {
+    awaited_.front().second->end(Outcome::kUnknown);
   }
   if (all) {
-    for (const std::shared_ptr<Waiter>& waiter : std::exchange(unpublished_, {})) {
-      waiter->end(Outcome::kRefused);
-    }
+    end_unpublished(Outcome::kRefused);
+  }
+}
+
+void Waiters::doubt_all() {
+  abandon(false);
+  end_unpublished(Outcome::kUnknown);
+}
+
+void Waiters::end_unpublished(Outcome outcome) {
+  for (const std::shared_ptr<Waiter>& waiter : std::exchange(unpublished_, {})) {
+    waiter->end(outcome);
   }
 }
 

@@ -1,6 +1,8 @@
 // Matching calls of Variable::publish with the acknowledgments of the updates that carried their counts.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <future>
 #include <memory>
@@ -17,15 +19,24 @@ namespace tallycast {
 /// For one shard.
 class Waiters {
  public:
-  /// `number` is that of the call, as PublishedUpdate has it.
-  std::future<PublishResult> add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
-                                 bool in_rates = false);
+  struct Taken {
+    /// That of the call, as PublishedUpdate has it.
+    std::uint64_t number = 0;
+    bool in_rates = false;
+  };
+
+  /// Takes all the memory for a call before it calls `commit`, so nothing throws once that has returned. If the call is
+  /// taken, it takes the promise too, and returns true.
+  [[nodiscard]] bool add(std::uint32_t variable, std::span<const Entry> entries, std::promise<PublishResult>& promise,
+                         absl::FunctionRef<std::optional<Taken>()> commit);
   void on_published(const PublishedUpdate& update);
   /// Call once all of a tick's updates are published.
   void end_turn();
   void on_saved(const Ack& ack);
   /// No acknowledgment will come for what has been published, or with `all`, for anything.
   void abandon(bool all);
+  /// The same for a replica that cannot tell what it has published. It takes no memory.
+  void doubt_all();
   [[nodiscard]] bool empty() const { return unpublished_.empty() && awaited_.empty(); }
 
  private:
@@ -44,6 +55,8 @@ class Waiters {
 
     void end(Outcome outcome);
   };
+
+  void end_unpublished(Outcome outcome);
 
   /// The life whose numbers they await.
   Life life_{};

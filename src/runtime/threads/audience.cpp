@@ -13,9 +13,9 @@ bool Audience::Relay::try_to_tell(const auto& call) {
   if (!audience.are_prompt_ || audience.is_calling_.test_and_set(std::memory_order_acquire)) {
     return false;
   }
+  const absl::Cleanup end = [&audience] { audience.is_calling_.clear(std::memory_order_release); };
   audience.calls_.run();
   std::ranges::for_each(audience.observers_, call);
-  audience.is_calling_.clear(std::memory_order_release);
   return true;
 }
 

@@ -1,6 +1,9 @@
 // Those who follow a replica's work: its observers, and the callers that wait on publish.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <functional>
@@ -46,6 +49,8 @@ class Audience : public Observer {
   void recount_calls();
   /// For a replica that will publish no more: ends every call.
   void abandon_calls();
+  /// The same for one that has run out of memory, and so may have published without telling.
+  void doubt_calls() { std::ranges::for_each(waiters_, &Waiters::doubt_all); }
   /// Makes the calls that the Relay has left.
   void take_events();
   /// Runs `work` while the fast thread calls no observer.
@@ -54,8 +59,8 @@ class Audience : public Observer {
     while (is_calling_.test_and_set(std::memory_order_acquire)) {
       std::this_thread::yield();
     }
+    const absl::Cleanup end = [this] { is_calling_.clear(std::memory_order_release); };
     work();
-    is_calling_.clear(std::memory_order_release);
   }
 
   /// These two are for any thread.

@@ -59,10 +59,12 @@ void CatalogCopy::stop() {
 void CatalogCopy::follow(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
-    const Cell known = confirmed_.value_or(Cell{});
     lock.unlock();
-    if (const std::optional<Cell> cell = fetch(known, kReadLimit)) {
-      note(*cell);
+    try {
+      if (const std::optional<Cell> cell = fetch(confirmed().value_or(Cell{}), kReadLimit)) {
+        note(*cell);
+      }
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next round asks again.
     }
     lock.lock();
     resting_.wait_for(lock, stop, kFollowEvery, [] { return false; });
@@ -94,7 +96,8 @@ void CatalogCopy::note(const Cell& cell) {
     append_record(bytes, RecordType::kFormat, serialize(Stored{.owner = owner_, .value = name_bytes(cell.value)}));
     file_.store(std::string(name_text(bytes)));
   }
-  confirmed_ = cell;
+  // A copy that failed half way would leave the new version with the old value.
+  confirmed_ = Cell(cell);
 }
 
 std::optional<Cell> CatalogCopy::confirmed() const {

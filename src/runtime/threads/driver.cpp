@@ -1,5 +1,6 @@
 #include "runtime/threads/driver.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -178,11 +179,17 @@ void Driver::take_variables(std::span<const VariableSpec> variables) {
   }
   const auto take = [&] {
     for (std::uint32_t index = 0; index < variables.size(); ++index) {
-      variables_.resize(std::max<std::size_t>(variables_.size(), index + 1));
-      if (variables[index].keys > variables_[index].keys) {
-        variables_[index] = variables[index];
-        grow(index, variables[index].keys);
+      if (index < variables_.size() && variables[index].keys <= variables_[index].keys) {
+        continue;
       }
+      std::vector<VariableSpec> other = variables_;
+      other.resize(std::max<std::size_t>(other.size(), index + 1));
+      other[index] = variables[index];
+      // Observers are told of the growth, and may ask for the variable.
+      variables_.swap(other);
+      absl::Cleanup undo = [&] { variables_.swap(other); };
+      grow(index, variables[index].keys);
+      std::move(undo).Cancel();
     }
   };
   std::future<void> taken = growths_.emplace_back(take).get_future();
@@ -230,7 +237,7 @@ NodeStatus Driver::status() {
     }
     add_fast_status(status, other);
   }
-  if (lacks_memory_) {
+  if (lacks_memory()) {
     status.ready = false;
     status.failed = true;
     status.problems = {kNoMemory};

@@ -53,12 +53,13 @@ class Driver : protected Loop::Work {
   /// Throws Error if the node knows of none. It takes the lock only for one that was added.
   [[nodiscard]] std::uint32_t variable_named(std::string_view name) const;
   /// Takes up whatever these have more than its own. It waits for the first thread, which tells the observers.
+  /// If it throws, a repeat takes up the rest.
   void take_variables(std::span<const VariableSpec> variables);
   /// Null unless it is a replica or an aggregator.
   [[nodiscard]] CatalogCopy* catalog() const { return catalog_.get(); }
 
-  /// Under the lock: the node has stopped for good, and its totals must not be used.
-  [[nodiscard]] bool lacks_memory() const { return lacks_memory_; }
+  /// Under the lock.
+  [[nodiscard]] bool lacks_memory() const override { return lacks_memory_ || (fast_ && fast_->has_given_up()); }
 
   /// That of the node's first shard, which also has the counts that belong to no shard.
   [[nodiscard]] const Context& context() const { return contexts_.front(); }

@@ -88,17 +88,38 @@ void FastThread::start() {
   }
   tell_route(*socket_, context_);
   std::ranges::for_each(shards_, [this](Context& shard) { tell_route(*socket_, shard); });
-  is_in_turn_ = true;
   const auto work = [this](const std::stop_token& stop) {
     const bool is_granted = prefer_this_thread(ticker_ != nullptr ? Urgency::kRealTime : Urgency::kRealTimeFirst);
     context_.metrics.real_time_refused = is_granted ? 0 : 1;
-    const HeapReserve reserve(ticker_ != nullptr ? HeapReserve::kForUpdates : HeapReserve::kForCarpet);
     own_thread_ = std::this_thread::get_id();
-    take_turns(stop);
+    std::optional<HeapReserve> reserve;
+    try {
+      reserve.emplace(ticker_ != nullptr ? HeapReserve::kForUpdates : HeapReserve::kForCarpet);
+      take_turns(stop);
+    } catch (const std::bad_alloc&) {
+      give_up();
+    }
+    only_obey(stop);
     own_thread_ = std::thread::id{};
     end_turn();
   };
+  is_in_turn_ = true;
+  absl::Cleanup undo = [this] { is_in_turn_ = false; };
   thread_ = start_thread(work, "tc-fast");
+  std::move(undo).Cancel();
+}
+
+void FastThread::give_up() {
+  has_given_up_ = true;
+  first_->wake();
+}
+
+void FastThread::only_obey(const std::stop_token& stop) {
+  for (Receiver::Wakening wakening; !stop.stop_requested(); wakening = receiver_.wait_until(kNever, {})) {
+    begin_turn(wakening);
+    obey_order();
+    end_turn();
+  }
 }
 
 void FastThread::halt() {
@@ -118,6 +139,9 @@ void FastThread::take_turns(const std::stop_token& stop) {
       wakening = {.at = Clock::now()};
     }
     begin_turn(wakening);
+    if (has_given_up()) {
+      return;
+    }
     if (const auto lag = publishes_ ? lag_.review(passed_.size() == 0, wakening.at) : std::nullopt) {
       ticker_->set_lag(*lag);
       wakening.is_roused = true;
@@ -271,7 +295,7 @@ bool FastThread::obey_order() {
   }
   try {
     (*work)();
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     order_failure_ = std::current_exception();
   }
   order_ = nullptr;

@@ -35,6 +35,14 @@ class FastThread final : private Network {
   void run(const std::function<void()>& work);
   /// Does `work` on the caller's thread while this one stands still. Take the first thread's lock before.
   void exclusively(const std::function<void()>& work);
+  /// Does `work`, which a lack of memory would leave half done. The thread then gives up, and the exception goes on.
+  void or_give_up(const auto& work) try { work(); } catch (const std::bad_alloc&) {
+    give_up();
+    throw;
+  }
+  /// For any thread. From now on it only does the work of run(), and the first thread stops the node.
+  void give_up();
+  [[nodiscard]] bool has_given_up() const { return has_given_up_.load(std::memory_order_relaxed); }
   /// These three are for the thread itself. The first sends what the machine has sent so far.
   void flush() { context_.metrics.dropped_send += outbox_.flush(); }
   /// The task is dropped, and this returns false, while the first thread is far behind.
@@ -82,6 +90,7 @@ class FastThread final : private Network {
   void multicast(Fanout /*fanout*/) override { throw std::logic_error("only a switch or a leaf can multicast"); }
 
   void take_turns(const std::stop_token& stop);
+  void only_obey(const std::stop_token& stop);
   /// Returns the time for the turn's poll.
   Time take_input(const Receiver::Wakening& wakening, Time due);
   /// Returns true if it had to leave some.
@@ -133,6 +142,7 @@ class FastThread final : private Network {
   std::atomic<std::thread::id> holder_;
   std::atomic<bool> stands_still_{false};
   std::atomic<bool> is_in_turn_{false};
+  std::atomic<bool> has_given_up_{false};
 
   Outbox outbox_;
   Receiver receiver_;

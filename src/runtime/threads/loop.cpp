@@ -26,6 +26,7 @@ constexpr Duration kMostStandingIn = 2ms;
 constexpr std::size_t kMostTrainsInTurn = 32;
 constexpr unsigned kFewSmallTrains = 4;
 constexpr Duration kStaleLook = 1ms;
+constexpr Duration kBetweenLooksAtRead = 100ms;
 constexpr Duration kFreshLook = 100us;
 
 }  // namespace
@@ -213,14 +214,17 @@ void Loop::listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time 
 
 void Loop::await(std::unique_lock<std::mutex>& held, Awaited& read, Time overdue) {
   const auto is_finished = [&read] { return read.is_finished_; };
-  flush();
-  if (!listened_until_ && !is_finished()) {
-    listen(held, read, overdue);
-  }
+  has_memory_for([&] {
+    flush();
+    if (!listened_until_ && !is_finished()) {
+      listen(held, read, overdue);
+    }
+  });
   ++awaited_reads_;
-  if (!read.finished_.wait_until(held, overdue, is_finished)) {
+  // A turn that runs out of memory may lose the read.
+  while (!read.finished_.wait_until(held, overdue, is_finished) && !work_->lacks_memory()) {
     wake();
-    read.finished_.wait(held, is_finished);
+    overdue = Clock::now() + kBetweenLooksAtRead;
   }
   --awaited_reads_;
 }

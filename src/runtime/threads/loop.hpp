@@ -41,6 +41,8 @@ class Loop : public Network {
     virtual void before_poll() = 0;
     /// A turn has found no memory, and has left the machine half changed. Nobody has had the lock since.
     virtual void on_no_memory() = 0;
+    /// The node has stopped for good since, and its totals must not be used.
+    [[nodiscard]] virtual bool lacks_memory() const = 0;
     virtual ~Work() = default;
   };
 
@@ -85,6 +87,14 @@ class Loop : public Network {
   /// Sends what the machine has sent so far. Only under the lock.
   void flush() { metrics().dropped_send += outbox_.flush(); }
   [[nodiscard]] bool started() const { return thread_.joinable(); }
+  /// Under the lock. Returns false if `work` ran out of memory, once the Work has been told.
+  bool has_memory_for(const auto& work) try {
+    work();
+    return true;
+  } catch (const std::bad_alloc&) {
+    work_->on_no_memory();
+    return false;
+  }
 
   /// Lets go of the lock until the read is finished. One caller at a time takes in the replies itself, so that no
   /// other thread wakes unless the read is `overdue`.
@@ -112,14 +122,6 @@ class Loop : public Network {
   bool receive();
   bool receive(Queue queue, Time& limit);
   void end_receiving(bool unfinished);
-  /// Under the lock. Returns false if `work` ran out of memory, once the Work has been told.
-  bool has_memory_for(const auto& work) try {
-    work();
-    return true;
-  } catch (const std::bad_alloc&) {
-    work_->on_no_memory();
-    return false;
-  }
 
  private:
   void call_inside(const std::function<void()>& work);

@@ -25,12 +25,6 @@ constexpr std::uint32_t kKeysOfLongRollups = 1'000'000;
 constexpr Duration kLongestStop = std::chrono::years(100);
 constexpr Duration kBetweenLooksAtDrain = std::chrono::microseconds(500);
 
-std::future<PublishResult> settled(Outcome outcome) {
-  std::promise<PublishResult> promise;
-  promise.set_value({outcome});
-  return promise.get_future();
-}
-
 std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
   std::vector<Context*> pointers;
   std::ranges::transform(contexts, std::back_inserter(pointers), [](Context& context) { return &context; });
@@ -81,6 +75,9 @@ std::vector<Context*> ReplicaDriver::resume(const Cluster& cluster) {
 void ReplicaDriver::with_replica(const std::function<void()>& work) { fast().publishes() ? fast().run(work) : work(); }
 
 void ReplicaDriver::grow(std::uint32_t variable, std::uint32_t keys) {
+  if (lacks_memory()) {
+    throw std::bad_alloc();
+  }
   ticks_.grow(variable, keys, [&] { replica_.grow(variable, keys); });
   // To an observer, all that the new keys have had so far is one jump.
   if (totals_.caught_up_in_part()) {
@@ -108,34 +105,45 @@ bool& ReplicaDriver::last_in_rates() {
   return in_rates;
 }
 
-std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries,
-                                                  std::optional<Period> passed) {
+bool ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed,
+                            std::promise<PublishResult>& promise) {
   const auto held = lock();
-  const Time now = Clock::now();
   expect_call();
   const absl::Cleanup recount = [this] { recount_calls(); };
   const std::uint8_t shard = entries.empty() ? 0 : map().shard_of(variable, entries.front().key);
-  last_in_rates() = false;
-  if (entries.empty() && !stopping_ && replica_.accepts(shard)) {
-    return settled(Outcome::kSaved);
+  bool in_rates = false;
+  const auto commit = [&]() -> std::optional<Waiters::Taken> {
+    const std::optional<std::uint64_t> number = replica_.publish(shard, variable, entries);
+    if (!number) {
+      return std::nullopt;
+    }
+    if (replica_.take_idle(shard)) {
+      fast().publishes() ? fast().wake() : wake();
+    }
+    in_rates = ticks_.signal(variable, entries, passed, Clock::now());
+    return Waiters::Taken{*number, in_rates};
+  };
+  const bool is_open = !stopping_ && !lacks_memory() && replica_.accepts(shard);
+  try {
+    if (is_open && entries.empty()) {
+      promise.set_value({Outcome::kSaved});
+      return false;
+    }
+    if (is_open && waiters(shard).add(variable, entries, promise, commit)) {
+      return in_rates;
+    }
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): nothing has been taken, so it is a refusal.
   }
-  const auto number = stopping_ || entries.empty() ? std::nullopt : replica_.publish(shard, variable, entries);
-  if (!number) {
-    ticks_.note_omitted(variable);
-    return settled(Outcome::kRefused);
-  }
-  if (replica_.take_idle(shard)) {
-    fast().publishes() ? fast().wake() : wake();
-  }
-  last_in_rates() = ticks_.signal(variable, entries, passed, now);
-  return waiters(shard).add(variable, entries, *number, last_in_rates());
+  ticks_.note_omitted(variable);
+  promise.set_value({Outcome::kRefused});
+  return false;
 }
 
 std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys, Duration bound) {
   const Cluster& cluster = context().cluster;
   std::optional<WholeAnswer> answer;
   auto held = lock();
-  for (int tries = 1;; ++tries) {
+  for (int tries = 1; !lacks_memory(); ++tries) {
     Loop::Awaited read;
     Time came = kNever;
     const auto take = [&](std::optional<WholeAnswer> given) {
@@ -160,6 +168,7 @@ std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::spa
       return Reading(std::move(freshness), std::move(answer->totals), now);
     }
   }
+  return std::nullopt;
 }
 
 std::optional<Reading> ReplicaDriver::read_rollup(std::uint32_t variable, std::span<const Key> keys,
@@ -200,7 +209,8 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
     held.unlock();
     alone.lock();
     held.lock();
-    turned_.wait(held, [this] { return (has_thawed_ && !loop().is_receiving()) || stopping_; });
+    // A turn that has let this reader in will go on merging, even while the replica stops.
+    turned_.wait(held, [&] { return !loop().is_receiving() && (has_thawed_ || !may_wait(held)); });
     is_frozen_ = true;
   }
   const absl::Cleanup thaw = [&] {
@@ -217,19 +227,19 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
          (is_long || at == 0) && !(rest = totals_.prepare_read(variable, rest)).empty();) {
       loop().give_way(held);
     }
-    if (!totals_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count), shards,
-                          is_in_order)) {
+    if (lacks_memory() || !totals_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count),
+                                            shards, is_in_order)) {
       return std::nullopt;
     }
     if (is_long) {
-      turned_.wait(held, [this] { return !ticks_.is_due() || stopping_; });
+      turned_.wait(held, [&] { return !ticks_.is_due() || !may_wait(held); });
       loop().give_way(held);
     }
   }
   Time now = Clock::now();
   Freshness freshness = totals_.freshness(shards, bound, now);
   if (!is_long && refresh(held, freshness.age, bound, now)) {
-    if (!totals_.read_own(variable, keys, totals, shards)) {
+    if (lacks_memory() || !totals_.read_own(variable, keys, totals, shards)) {
       return std::nullopt;
     }
     freshness = totals_.freshness(shards, bound, now = Clock::now());
@@ -254,7 +264,7 @@ bool ReplicaDriver::refresh(std::unique_lock<std::mutex>& held, std::optional<Du
 /// The thread that publishes moves the counts in parts, and signals between them. It makes no update meanwhile, which
 /// would say that nothing is held back.
 void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise) {
-  loop().call_out([&] {
+  const auto work = [&] {
     ticks_.set_suspended(true);
     ticks_.end_tick();
     collect();
@@ -278,7 +288,8 @@ void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entr
       rest = rest.subspan(count);
     }
     ticks_.set_suspended(false);
-  });
+  };
+  loop().call_out([&] { while_memory_lasts(work); });
 }
 
 void ReplicaDriver::hold(std::uint32_t variable, std::span<const Entry> entries) {
@@ -349,6 +360,7 @@ void ReplicaDriver::drain(std::unique_lock<std::mutex>& held, Duration limit) {
         backlog = replica_.backlog();
       });
       most = std::max(most, backlog);
+      has_ended = has_ended || lacks_memory();
       if (has_ended || Clock::now() >= end) {
         return most;
       }
@@ -367,18 +379,23 @@ bool ReplicaDriver::stop(Duration limit) {
   if (auto held = lock(); !std::exchange(stopping_, true)) {
     // A long read may be waiting for a turn, and there may be no more.
     turned_.notify_all();
-    ticks_.end_tick(true);
-    collect();
-    drain(held, std::min(limit, kLongestStop));
+    while_memory_lasts([&] {
+      ticks_.end_tick(true);
+      collect();
+      drain(held, std::min(limit, kLongestStop));
+    });
   }
   halt();
   loop().call_out([this] {
-    abandon_calls();
+    while_memory_lasts([this] {
+      abandon_calls();
+      for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
+        with_replica([&] { replica_.shard(shard).marks().store(); });
+      }
+      fast().run_tasks();
+    });
+    doubt_calls();
     totals_.refuse_reads();
-    for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
-      with_replica([&] { replica_.shard(shard).marks().store(); });
-    }
-    fast().run_tasks();
   });
   if (mark_file_) {
     mark_file_->close();
@@ -386,10 +403,12 @@ bool ReplicaDriver::stop(Duration limit) {
   // Packet threads may have gone on to the end.
   const auto held = lock();
   ticks_.set_suspended(true);
-  ticks_.end_tick(true);
-  collect();
   bool has_saved_all = false;
-  with_replica([&] { has_saved_all = replica_.drained() && !replica_.superseded(); });
+  while_memory_lasts([&] {
+    ticks_.end_tick(true);
+    collect();
+    with_replica([&] { has_saved_all = replica_.drained() && !replica_.superseded(); });
+  });
   return has_saved_all;
 }
 
@@ -435,6 +454,10 @@ void ReplicaDriver::collect() {
 
 void ReplicaDriver::before_poll() {
   grow_as_asked();
+  if (lacks_memory()) {
+    on_no_memory();
+    return;
+  }
   take_events();
   if (const std::optional<TickSource::Due> tick = ticks_.take_due()) {
     if (!stopping_) {
@@ -460,13 +483,14 @@ void ReplicaDriver::before_poll() {
   }
 }
 
-/// As when a later run has taken over, its machines then take no input, give no totals and end every call.
+/// Its machines may be half changed, so they get no more turns. Nothing here takes memory.
 void ReplicaDriver::on_no_memory() {
-  Driver::on_no_memory();
-  with_replica([this] {
-    replica_.tell_publishers(&Publisher::stop);
-    replica_.poll(Clock::now());
-  });
+  if (!fast().has_given_up()) {
+    fast().give_up();
+  }
+  doubt_calls();
+  totals_.refuse_reads();
+  turned_.notify_all();
 }
 
 void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) { collect(); }

@@ -24,14 +24,16 @@ class ReplicaDriver final : public Driver, private Audience {
   [[nodiscard]] const ShardMap& map() const { return replica_.map(); }
   /// Under the lock. It has nothing to fetch from a shard in which it lists no topic.
   [[nodiscard]] bool caught_up_in_part() {
-    return totals_.caught_up_in_part() || (!fast().publishes() && replica_.only_publishes_somewhere());
+    return !lacks_memory() &&
+           (totals_.caught_up_in_part() || (!fast().publishes() && replica_.only_publishes_somewhere()));
   }
   [[nodiscard]] Watch* watch(std::uint32_t variable) const { return replica_.watch(variable); }
 
-  /// The keys must lie in one shard.
-  std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries,
-                                     std::optional<Period> passed);
-  /// PublishResult::in_rates of the calling thread's last publish, before that has settled.
+  /// The keys must lie in one shard. `promise` gets the outcome, which for a lack of memory is a refusal.
+  /// Returns whether the counts enter rates.
+  bool publish(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed,
+               std::promise<PublishResult>& promise);
+  /// Whether all counts of the calling thread's last call of a Variable's publish or publish_in_parts entered rates.
   static bool& last_in_rates();
   /// Only at a replica that takes sums. It waits for a witness, unless that would hold up the replica's thread.
   std::optional<Reading> read_sums(std::uint32_t variable, std::span<const Key> keys, Duration bound);
@@ -64,7 +66,7 @@ class ReplicaDriver final : public Driver, private Audience {
 
  private:
   Machine& machine() override { return fast().publishes() ? static_cast<Machine&>(totals_) : replica_; }
-  bool is_frozen() override { return is_frozen_; }
+  bool is_frozen() override { return is_frozen_ || lacks_memory(); }
   bool naps() override { return !fast().publishes() && loop().is_dozing() && !is_awaited(); }
   void before_poll() override;
   void on_no_memory() override;
@@ -76,10 +78,12 @@ class ReplicaDriver final : public Driver, private Audience {
   std::vector<Context*> resume(const Cluster& cluster);
   /// Under the lock: has `work` done where `replica_` may be used. It must be short.
   void with_replica(const std::function<void()>& work);
+  /// Under the lock: does `work`, unless the replica has run out of memory. If `work` does, the replica stops.
+  void while_memory_lasts(const auto& work) { void(lacks_memory() || loop().has_memory_for(work)); }
   /// Waits until all is saved, or for as long as that comes nearer.
   void drain(std::unique_lock<std::mutex>& held, Duration limit);
   [[nodiscard]] bool may_wait(const std::unique_lock<std::mutex>& held) {
-    return held.owns_lock() && !stopping_ && loop().started();
+    return held.owns_lock() && !stopping_ && loop().started() && !lacks_memory();
   }
   void collect();
   /// Returns whether a turn has come that may make totals of this age fresh. It waits for no other node.

@@ -51,7 +51,7 @@ void TickSource::grow(std::uint32_t variable, std::uint32_t keys, const std::fun
       grown.ended->collect([&](std::span<const Entry> entries, std::optional<Period>) { ended->add_sums(entries); });
     }
     grown.ended.swap(ended);
-    ticker_->signaller().grow(variable, keys);
+    fast_->or_give_up([&] { ticker_->signaller().grow(variable, keys); });
     for (const Source& source : sources_) {
       if (source.variable == variable) {
         source.adder->grow(keys);
@@ -67,7 +67,11 @@ Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue, Lanes l
   const auto collect_if_hooked = [this, variable] {
     if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id() &&
         ticker_->signaller().counts(variable).size() < kMostHookedAdds) {
-      std::ranges::for_each(sources_, [this](Source& source) { collect(source); });
+      try {
+        std::ranges::for_each(sources_, [this](Source& source) { collect(source); });
+      } catch (const std::bad_alloc&) {
+        fast_->give_up();
+      }
     }
   };
   auto made = std::make_unique<Adder>(variables_[variable].keys, queue, collect_if_hooked);
@@ -87,7 +91,9 @@ void TickSource::free_adder(std::uint32_t variable, Adder& adder) {
     if (found == sources_.end() || found->variable != variable) {
       throw Error("the adder is not one of this variable's");
     }
-    collect(*found);
+    if (!fast_->has_given_up()) {
+      fast_->or_give_up([&] { collect(*found); });
+    }
     freed = std::move(found->adder);
     sources_.erase(found);
   });
@@ -135,7 +141,7 @@ bool TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, 
 }
 
 /// In an adder's slower table, the counts would take on the times of the calls beside them.
-bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed) {
+bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed) try {
   if (dated_left_ - dated_taken_ > kMostDatedEntries ||
       !dated_.leave([this, variable, passed, copy = std::vector(entries.begin(), entries.end())] {
         ticker_->signaller().add(variable, copy, passed, Lanes::kFastOnly);
@@ -145,6 +151,8 @@ bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entr
   }
   dated_left_ += entries.size();
   return true;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 void TickSource::anticipate() const {
@@ -218,7 +226,9 @@ void TickSource::on_due(Time due, Time now) {
 
 void TickSource::end_tick(bool is_last) {
   fast_->run([&] {
-    signal_tick();
+    if (!fast_->has_given_up()) {
+      fast_->or_give_up([this] { signal_tick(); });
+    }
     if (is_last) {
       stopped_ = true;
       ticker_->fall_silent();

@@ -61,7 +61,8 @@ class TickSource final : private Ticker::Host {
   /// are complete.
   Time take_counts(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
   /// Puts counts that the exact lane has already into the next signal. False if they will be in no rate.
-  bool signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed, Time now);
+  [[nodiscard]] bool signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed,
+                            Time now);
 
  private:
   /// Of the present tick and the one before, since counts may be collected after their note.

@@ -1,6 +1,7 @@
 // A publish is read whole or not at all, and one that cannot be is an error.
 #include <thread>
 
+#include "protocol/exact/shards/sharded_replica.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -54,6 +55,68 @@ TEST_P(WholePublishes, NoReadHasAPartOfOne) {
   }
   EXPECT_EQ(seen, kCalls);
   EXPECT_EQ(torn, 0U);
+}
+
+TEST_P(WholePublishes, ThoseThatWaitForATickHaveABound) {
+  constexpr std::size_t kCalls = 512;
+  const auto writer = join(0);
+  const Variable traffic = writer->variable("traffic");
+  const std::vector entries((ShardedReplica::kMostCalled / kCalls) - ShardedReplica::kEntriesForCall,
+                            Entry{Key{1}, {1, 1}});
+  std::vector<std::future<PublishResult>> taken;
+  ASSERT_TRUE(eventually([&] {
+    writer->exclusively([&] {
+      while (taken.size() <= kCalls) {
+        std::future<PublishResult> result = traffic.publish(entries);
+        if (result.wait_for(Duration{}) == std::future_status::ready) {
+          EXPECT_EQ(result.get().outcome, Outcome::kRefused);
+          return;
+        }
+        taken.push_back(std::move(result));
+      }
+    });
+    return !taken.empty();
+  }));
+  EXPECT_EQ(taken.size(), kCalls);
+  for (std::future<PublishResult>& result : taken) {
+    EXPECT_EQ(result.get().outcome, Outcome::kSaved);
+  }
+  save(*writer, 1, {1, 1});
+  EXPECT_TRUE(eventually([&] { return total(*writer, 1).packets == (kCalls * entries.size()) + 1; }));
+}
+
+TEST_F(Unstarted, NoLongReadHasAPartOfAPublishWhileItsReplicaStops) {
+  using namespace std::chrono_literals;
+  std::vector<Key> keys(cluster.variables[0].keys = 100'000);
+  std::ranges::generate(keys, [next = 0U]() mutable { return Key{next++}; });
+  start_nodes();
+  const auto writer = join(1);
+  const std::jthread publishing([&](const std::stop_token& stop) {
+    std::vector entries{Entry{keys.back(), {1, 1}}};
+    for (std::size_t key = 0; key < 28'000; key += 7) {
+      entries.push_back({keys[key], {1, 1}});
+    }
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(300us)) {
+      std::ignore = writer->variable("traffic").publish(entries);
+    }
+  });
+  std::atomic<int> torn = 0;
+  for (const Time end = Clock::now() + 4s; Clock::now() < end;) {
+    const auto replica = join(0);
+    std::vector<std::jthread> readers(8);
+    for (std::jthread& reader : readers) {
+      reader = std::jthread([&, traffic = replica->variable("traffic")](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          const OptionalReading reading = traffic.read(keys);
+          torn += reading && reading->even_if_stale().front() != reading->even_if_stale().back() ? 1 : 0;
+        }
+      });
+    }
+    std::this_thread::sleep_for(30ms);
+    EXPECT_TRUE(replica->variable("traffic").make_adder(2).add(Key{1}, {1, 1}));
+    replica->stop(2s);
+  }
+  EXPECT_EQ(torn, 0);
 }
 
 TEST_F(Library, APublishOfTooManyEntriesIsAnErrorUnlessItMayBeSplit) {

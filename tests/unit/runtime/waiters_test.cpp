@@ -7,11 +7,18 @@
 namespace tallycast {
 namespace {
 
+std::future<PublishResult> add_call(Waiters& waiters, std::span<const Entry> entries, std::uint64_t number) {
+  std::promise<PublishResult> promise;
+  std::future<PublishResult> result = promise.get_future();
+  EXPECT_TRUE(waiters.add(0, entries, promise, [number] { return std::optional(Waiters::Taken{number}); }));
+  return result;
+}
+
 TEST(Waiters, AnAcknowledgmentOfALaterLifeSavesNothingOfAnEarlierOne) {
   const std::vector<Entry> entries{{Key{7}, {1500, 1}}};
   Waiters waiters;
   const auto publish_in = [&](Life life) {
-    std::future<PublishResult> result = waiters.add(0, entries, raw(life));
+    std::future<PublishResult> result = add_call(waiters, entries, raw(life));
     waiters.on_published({.id = {0, life, 1}, .entries = entries, .first_call = raw(life), .end_call = raw(life) + 1});
     waiters.end_turn();
     return result;
@@ -30,7 +37,7 @@ TEST(Waiters, AnAcknowledgmentTouchesOnlyItsOwnCalls) {
   Waiters waiters;
   std::vector<std::future<PublishResult>> results;
   for (std::uint64_t number = 0; number < kCalls; ++number) {
-    results.push_back(waiters.add(0, entries, number));
+    results.push_back(add_call(waiters, entries, number));
     waiters.on_published(
         {.id = {0, Life{1}, number}, .entries = entries, .first_call = number, .end_call = number + 1});
     waiters.end_turn();

@@ -15,10 +15,10 @@ class Given : public testing::Test {
   void answer(std::uint32_t first, Counts each) {
     std::vector<Key> keys(kBatch);
     std::ranges::generate(keys, [&first] { return Key{first++}; });
-    given.note(0, keys, {.totals = std::vector(kBatch, each), .source = 1, .obtained = now += 1ms});
+    given.note(keys, {.totals = std::vector(kBatch, each), .source = 1, .obtained = now += 1ms});
   }
   bool is_ahead(Time proven) {
-    return given.is_ahead_of({.proven = proven}, [](std::uint32_t, Key) { return Counts{}; });
+    return given.is_ahead_of({.proven = proven}, [](Key) { return Counts{}; });
   }
 
   GivenTotals given;

@@ -1,7 +1,6 @@
 #include "protocol/exact/repair/follower.hpp"
 
-#include <absl/container/flat_hash_map.h>
-
+#include <unordered_map>
 #include <utility>
 
 #include "protocol/wire/sums_messages.hpp"
@@ -193,7 +192,7 @@ bool Follower::is_stranded(Time now) const {
 
 void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
   Target target;
-  absl::flat_hash_map<const Stream*, VectorRow> theirs;
+  std::unordered_map<const Stream*, VectorRow> theirs;
   for (const VectorRow& row : vector.rows) {
     Stream& stream = ledger.streams.open(row.applied);
     theirs[&stream] = row;

@@ -195,7 +195,7 @@ void Proof::advance(Time now) {
     compacted_size_ = waiting_.size();
   }
   for (auto* const named : {&returned_, &drained_}) {
-    absl::erase_if(*named, [](const auto& one) { return one.second.is_summed(); });
+    std::erase_if(*named, [](const auto& one) { return one.second.is_summed(); });
   }
 }
 

@@ -1,11 +1,10 @@
 // Which of a ledger's updates are saved, and how current its totals are.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <deque>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/base/fifo.hpp"
@@ -114,9 +113,9 @@ class Proof {
   std::size_t compacted_size_ = 0;
   /// These three are by publisher. One that was silent, or held counts back, is named until the totals have the
   /// update that ended it.
-  absl::flat_hash_map<std::uint16_t, Place> returned_;
-  absl::flat_hash_map<std::uint16_t, Place> drained_;
-  absl::flat_hash_map<std::uint16_t, Undated> undated_;
+  std::unordered_map<std::uint16_t, Place> returned_;
+  std::unordered_map<std::uint16_t, Place> drained_;
+  std::unordered_map<std::uint16_t, Undated> undated_;
 };
 
 }  // namespace tallycast

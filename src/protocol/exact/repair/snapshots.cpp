@@ -181,8 +181,10 @@ NodeId SnapshotClient::choose_server() {
   if (role_of(context_->self) != Role::kWitness && attempts_ % 2 == 0) {
     return peers_->any();
   }
-  const unsigned turn = role_of(context_->self) == Role::kWitness ? attempts_ - 1 : attempts_ / 2;
-  return context_->places.regions() > 1 ? peers_->witness(turn) : peers_->witness();
+  const bool is_witness = role_of(context_->self) == Role::kWitness;
+  // A witness has only two to choose from, and chance would often bring it back to the one that has just failed.
+  const bool takes_turns = context_->places.regions() > 1 || (is_witness && attempts_ > 1);
+  return takes_turns ? peers_->witness(is_witness ? attempts_ - 1 : attempts_ / 2) : peers_->witness();
 }
 
 Duration SnapshotClient::timeout_of(const Transfer& transfer) const {

@@ -25,6 +25,7 @@ class Publisher {
     return pending_.add_call(variable, entries);
   }
 
+  [[nodiscard]] bool has_calls() const { return pending_.has_calls(); }
   /// Whether one more call may leave before the next tick: calls are few, and all earlier ones are saved.
   [[nodiscard]] bool is_idle(Time now) const;
   /// Between two ticks: publishes the calls that may leave now. The next poll sends them.

@@ -149,7 +149,9 @@ void SumsTaker::on_advanced(bool has_changed, Time now) {
   if (std::exchange(own_.version, totals_->vector().height()) != totals_->vector().height()) {
     moved_at_ = now;
   }
-  given_.forget_covered(own_);
+  for (auto& [variable, given] : given_) {
+    given.forget_covered(own_);
+  }
   observer_->on_rollup({.changed = has_changed}, now);
 }
 
@@ -267,12 +269,12 @@ Answer SumsTaker::read_own(std::uint32_t variable, std::span<const Key> keys) {
 
 std::optional<std::vector<Counts>> SumsTaker::show_own(std::uint32_t variable, std::span<const Key> keys) {
   Answer own = read_own(variable, keys);
-  const auto own_total = [this](std::uint32_t of, Key key) {
+  const auto own_total = [&](Key key) {
     Counts total;
-    totals_->read(of, {&key, 1}, {&total, 1});
+    totals_->read(variable, {&key, 1}, {&total, 1});
     return total;
   };
-  if (!keys.empty() && !reads_.order().is_after_last(own) && given_.is_ahead_of(own, own_total)) {
+  if (!keys.empty() && !reads_.order().is_after_last(own) && given_[variable].is_ahead_of(own, own_total)) {
     ++context_->metrics.reads_refused;
     return std::nullopt;
   }
@@ -296,7 +298,7 @@ Time SumsTaker::read(std::uint32_t variable, std::span<const Key> keys, Reads::D
   auto give = [this, variable, asked = std::vector(keys.begin(), keys.end()),
                done = std::move(done)](std::optional<Answer> answer) mutable {
     if (answer && answer->source != 0) {
-      given_.note(variable, std::move(asked), *answer);
+      given_[variable].note(std::move(asked), *answer);
     }
     done(std::move(answer));
   };

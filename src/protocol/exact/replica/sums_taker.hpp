@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <span>
 #include <utility>
@@ -49,7 +50,7 @@ class SumsTaker {
   /// The rest are for keys that it subscribes to, once it has caught up.
   [[nodiscard]] Answer read_own(std::uint32_t variable, std::span<const Key> keys);
   /// Its own totals, for a user. No later read gives less. Empty while they may lack something that an earlier
-  /// one showed, in any keys.
+  /// one showed, in any of the variable's keys.
   [[nodiscard]] std::optional<std::vector<Counts>> show_own(std::uint32_t variable, std::span<const Key> keys);
   /// The same with no check, for a read that began at the order `before`, once is_after() has held for that. Answers
   /// that were given meanwhile overlap it, and so may have more.
@@ -132,7 +133,8 @@ class SumsTaker {
   std::optional<PeerTotals> peers_;
   Conversation<Query, Reply> talk_;
   Reads reads_;
-  GivenTotals given_;
+  /// By variable.
+  std::map<std::uint32_t, GivenTotals> given_;
   std::vector<Witness> witnesses_;
 
   /// All of an answer from its own totals but the totals themselves.

@@ -59,8 +59,6 @@ ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Observer& hos
 
 void ShardedReplica::grow(std::uint32_t variable, std::uint32_t keys) {
   const bool is_new = variable == variables_;
-  variables_ += is_new ? 1 : 0;
-
   for (std::uint8_t index = 0; index < map().shards(); ++index) {
     const KeyRange range = map().keys_of(index, variable);
     const std::uint32_t own = std::clamp(keys, range.begin, range.end) - range.begin;
@@ -73,6 +71,7 @@ void ShardedReplica::grow(std::uint32_t variable, std::uint32_t keys) {
       }
     }
   }
+  variables_ += is_new ? 1 : 0;
 }
 
 void ShardedReplica::connect(const std::function<void()>& wake_keeper, const std::function<void()>& wake_publisher) {
@@ -133,6 +132,9 @@ void ShardedReplica::end_turn(Time now) {
   for (Shard& shard : shards_) {
     const Publisher& publisher = shard.machine.publisher();
     shard.is_accepting.store(publisher.accepting(now), std::memory_order_relaxed);
+    if (!publisher.has_calls()) {
+      shard.published.store(shard.given, std::memory_order_release);
+    }
     shard.is_idle.store(publisher.is_idle(now), std::memory_order_relaxed);
     shard.had_life = publisher.life() != Life{};
     may_flag_ = may_flag_ || shard.machine.caught_up();
@@ -177,12 +179,14 @@ std::optional<std::uint64_t> ShardedReplica::publish(std::uint8_t shard, std::ui
     TALLYCAST_ASSERT(map().shard_of(variable, entry.key) == shard);
     entry.key = map().local_key(shard, variable, entry.key);
   }
-  const std::uint64_t call = shards_[shard].next_call++;
-  calls_.leave([&publisher = shards_[shard].machine.publisher(), variable, call, local = std::move(local)] {
-    const std::uint64_t number = publisher.add_call(variable, local);
+  Shard& own = shards_[shard];
+  calls_.leave([&own, variable, call = own.next_call, local = std::move(local)] {
+    const std::uint64_t number = own.machine.publisher().add_call(variable, local);
     TALLYCAST_ASSERT(number == call);
+    own.given += local.size() + kEntriesForCall;
   });
-  return call;
+  own.called += entries.size() + kEntriesForCall;
+  return own.next_call++;
 }
 
 std::size_t ShardedReplica::backlog() {

@@ -28,6 +28,11 @@ Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics);
 /// It publishes, and merges any updates. ShardedTotals does the reading. All keys and topics are the whole cluster's.
 class ShardedReplica final : public Multiplexer {
  public:
+  /// How many entries may wait in a shard's calls for their updates. They would about fill the default window.
+  static constexpr std::size_t kMostCalled = std::size_t{1} << 19U;
+  /// A call itself takes the memory of so many.
+  static constexpr std::size_t kEntriesForCall = 16;
+
   /// Takes a context for each shard. Otherwise as ReplicaMachine.
   ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now);
 
@@ -44,7 +49,8 @@ class ShardedReplica final : public Multiplexer {
   /// Only publishes the tick that is expected. It runs no timer, and changes no total.
   void poll_ticks(Time now);
 
-  /// Lets the application use so many keys of the variable, which is one that it has or the next.
+  /// Lets the application use so many keys of the variable, which is one that it has or the next. If it throws,
+  /// it may be repeated.
   void grow(std::uint32_t variable, std::uint32_t keys);
   [[nodiscard]] std::uint32_t variables() const { return variables_; }
 
@@ -72,11 +78,16 @@ class ShardedReplica final : public Multiplexer {
     deal(shards_.size() == 1 ? &Publisher::lend : static_cast<Give>(&Publisher::add), variable, entries);
   }
   void hold(std::uint32_t variable, std::span<const Entry> entries) { deal(&Publisher::hold, variable, entries); }
-  /// Puts a call, whose keys all lie in that shard, into the shard's next tick, unless that was not accepting at the
-  /// last poll. Returns its number, as PublishedUpdate has it. One thread at a time may call these two while another
-  /// has the rest.
-  std::optional<std::uint64_t> publish(std::uint8_t shard, std::uint32_t variable, std::span<const Entry> entries);
-  [[nodiscard]] bool accepts(std::uint8_t shard) const { return shards_[shard].is_accepting; }
+  /// Puts a call, whose keys all lie in that shard, into the shard's next tick, if that accepts() it. Returns its
+  /// number, as PublishedUpdate has it. If it throws, nothing has changed. One thread at a time may call these two
+  /// while another has the rest.
+  [[nodiscard]] std::optional<std::uint64_t> publish(std::uint8_t shard, std::uint32_t variable,
+                                                     std::span<const Entry> entries);
+  /// Its publisher was accepting at the last poll, and the calls that are in no update yet leave room for another.
+  [[nodiscard]] bool accepts(std::uint8_t shard) const {
+    const Shard& own = shards_[shard];
+    return own.called - own.published < kMostCalled && own.is_accepting;
+  }
   /// For the caller of publish(): whether it should have the replica polled now, since its call may leave at once.
   [[nodiscard]] bool take_idle(std::uint8_t shard) { return shards_[shard].is_idle.exchange(false); }
   /// Whether the next tick has only its own counts to publish.
@@ -112,6 +123,10 @@ class ShardedReplica final : public Multiplexer {
     std::atomic<bool> is_idle{false};
     bool had_life = false;
     std::uint64_t next_call = 0;
+    /// The entries of all calls that publish() has taken, that the Publisher has been given, and that are in updates.
+    std::size_t called = 0;
+    std::size_t given = 0;
+    std::atomic<std::size_t> published{0};
     /// For deal().
     std::vector<Entry> dealt;
     Board board;

@@ -4,13 +4,12 @@
 
 namespace tallycast {
 
-void GivenTotals::note(std::uint32_t variable, std::vector<Key> keys, const Answer& answer) {
+void GivenTotals::note(std::vector<Key> keys, const Answer& answer) {
   // A follower of quiet keys gets the same answer again and again.
-  if (keys.empty() || (!answers_.empty() && answers_.back().variable == variable && answers_.back().keys == keys &&
-                       answers_.back().totals == answer.totals)) {
+  if (keys.empty() || (!answers_.empty() && answers_.back().keys == keys && answers_.back().totals == answer.totals)) {
     return;
   }
-  answers_.push_back({variable, std::move(keys), answer.totals, {answer.source, answer.version, answer.obtained}});
+  answers_.push_back({std::move(keys), answer.totals, {answer.source, answer.version, answer.obtained}});
   for (keys_ += answers_.back().keys.size(); keys_ > kMostKeys; forget_oldest()) {
     dropped_ = answers_.front().origin;
   }
@@ -21,7 +20,7 @@ bool GivenTotals::is_ahead_of(const Answer& own, OwnTotal own_total) {
     Given& given = answers_.front();
     for (; given.matched < given.keys.size(); ++given.matched) {
       // Totals wrap, so a larger one is not known to be later.
-      if (own_total(given.variable, given.keys[given.matched]) != given.totals[given.matched]) {
+      if (own_total(given.keys[given.matched]) != given.totals[given.matched]) {
         return true;
       }
     }

@@ -3,7 +3,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <cstdint>
 #include <deque>
 #include <optional>
 #include <span>
@@ -13,16 +12,16 @@
 
 namespace tallycast {
 
-/// A publish that an answer has shown in one key may have counts in any other. So the replica's own totals may be shown
-/// only if they are proved to hold each answer, or if the answer showed nothing that they lack.
+/// For one variable. A publish that an answer has shown in one key may have counts in any other. So the replica's own
+/// totals may be shown only if they are proved to hold each answer, or if the answer showed nothing that they lack.
 class GivenTotals {
  public:
   /// Past so many keys, the oldest answers can only be proved to be held.
   static constexpr std::size_t kMostKeys = std::size_t{1} << 18U;
-  using OwnTotal = absl::FunctionRef<Counts(std::uint32_t variable, Key)>;
+  using OwnTotal = absl::FunctionRef<Counts(Key)>;
 
   /// Call in the order in which the answers are given.
-  void note(std::uint32_t variable, std::vector<Key> keys, const Answer& answer);
+  void note(std::vector<Key> keys, const Answer& answer);
   /// Whether the replica's own totals may lack something that an answer has shown.
   [[nodiscard]] bool is_ahead_of(const Answer& own, OwnTotal own_total);
   /// Forgets the answers that the replica's own totals are proved to hold.
@@ -31,7 +30,6 @@ class GivenTotals {
 
  private:
   struct Given {
-    std::uint32_t variable = 0;
     std::vector<Key> keys;
     std::vector<Counts> totals;
     Origin origin;
