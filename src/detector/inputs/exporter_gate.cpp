@@ -162,7 +162,9 @@ void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_
     }
     if (old) {
       is_taken[*old] = true;
-    } else if (router.owner == self) {
+    }
+    // It would go by the declaration alone.
+    if (router.owner == self && (!old || (gates_[*old].state() == State::kUnknown && !gates_[*old].is_counted_here()))) {
       ask(now);
     }
     gates.push_back(old ? std::move(gates_[*old]) : ExporterGate(room_, now));

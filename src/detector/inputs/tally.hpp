@@ -1,8 +1,6 @@
 // The packet path: from a parsed packet to a key's counters.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <array>
 #include <cstddef>
@@ -91,35 +89,6 @@ struct Dating {
   using Grain = std::chrono::duration<std::int64_t, std::ratio<1, 4000>>;
 };
 
-/// Remembers at least the last hundred thousand hashes, with a value for each.
-template <typename Value>
-class RecentHashes {
- public:
-  /// Gives the value that it had.
-  std::optional<Value> exchange(std::uint64_t hash, const Value& value) {
-    if (newer_.size() == 100'000) {
-      newer_.swap(older_);
-      newer_.erase(newer_.begin(), newer_.end());  // Unlike clear(), it keeps the memory.
-    }
-    if (const auto [found, is_new] = newer_.try_emplace(hash, value); !is_new) {
-      return std::exchange(found->second, value);
-    }
-    const auto found = older_.find(hash);
-    return found == older_.end() ? std::nullopt : std::optional(found->second);
-  }
-
- private:
-  absl::flat_hash_map<std::uint64_t, Value> newer_;
-  absl::flat_hash_map<std::uint64_t, Value> older_;
-};
-
-/// In which sequence of datagrams an sFlow sample came, when, and with what uptime.
-struct SampleStamp {
-  const void* run = nullptr;
-  Time arrived;
-  std::uint32_t uptime_ms = 0;
-};
-
 /// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
 /// may share it. Counting takes no lock and makes no system call. Once the table is confirmed, it allocates nothing.
 class TrafficTally {
@@ -167,11 +136,6 @@ class TrafficTally {
   /// As KeptDatagrams::move_keys, for every gate. Early counts go by their addresses instead.
   void move_aside(const std::function<std::optional<Key>(Key)>& move);
 
-  /// What all sources have seen lately, so that none counts it again.
-  [[nodiscard]] RecentHashes<SampleStamp>& recent_samples() { return recent_samples_; }
-  /// Whole datagrams are fewer than their samples, and so are remembered for longer. One of sFlow has a bit for
-  /// each input that has had it.
-  [[nodiscard]] RecentHashes<std::uint64_t>& recent_datagrams() { return recent_datagrams_; }
   [[nodiscard]] ExporterGates& gates() { return gates_; }
   [[nodiscard]] FlowMemos& memos() { return memos_; }
   [[nodiscard]] RouterSurvey& survey() { return survey_; }
@@ -216,8 +180,6 @@ class TrafficTally {
   TrafficCounters counters_;
   std::function<void(std::uint32_t, std::uint32_t)> note_sampled_;
   std::optional<Dating> dating_;
-  RecentHashes<SampleStamp> recent_samples_;
-  RecentHashes<std::uint64_t> recent_datagrams_;
   ExporterGates gates_;
   /// Empty once the whole table is confirmed.
   std::optional<EarlyTraffic> early_;

@@ -186,6 +186,12 @@ void Inputs::declare(const Settings& settings) {
     pull();
   }
   gates().declare(settings.routers, id_, others_listen(settings, id_), Clock::now());
+  gates().retired.clear();
+  for (std::size_t replica = 0; replica < settings.cluster.replicas.size(); ++replica) {
+    if (settings.cluster.replicas[replica].retired) {
+      gates().retired.insert(static_cast<std::uint16_t>(replica));
+    }
+  }
   revision_ = settings.applied ? settings.applied->id() : RevisionId{};
   has_unused_listener_ = listens && settings.routers->all().empty();
   for (const auto& [place, input] : live_) {

@@ -57,7 +57,8 @@ Rumour Rivals::turn(const std::optional<Rumour>& heard, ExporterGates& gates, Re
     const Time known =
         tells ? std::min(stood_still ? Time::max() : standing.rivals_know, now + kStandInWaits) : Time::max();
     gate.set_rivals_know(router.owner == id_ ? Time{} : known);
-    stands_in = stands_in || tells;
+    // A revision that it lacks may have declared the router elsewhere.
+    stands_in = stands_in || tells || (told.revision > rank_of(own) && standing.is_to_signal(now));
   });
   gates.knows_rivals = true;
   told.merge({rank_of(own)});

@@ -555,6 +555,17 @@ TEST_F(Owners, NorDoesAStandbyThatIsCutOffWhileTheOwnerTakesTheRouterBack) {
   EXPECT_TRUE(std::ranges::all_of(packets, [](const Packet& packet) { return packet.signalled <= 1; }));
 }
 
+TEST_F(Owners, NorDoesOneThatHasNeverReadTheTableAndIsGivenARouterWhoseHolderLacksTheRevision) {
+  router().sends_to = {0, 1};
+  nodes[1].kill();
+  nodes[1].ways[0].state = Way::kDown;
+  nodes[1].start();
+  nodes[0].lag = 5s;
+  run(5s);
+  move(1);
+  expect_each_signalled_once(4s);
+}
+
 TEST_F(Owners, WitnessesThatFailDuringAForcingLeaveTheNewOwnerFlagging) {
   router().sends_to = {0, 1};
   nodes[0].kill();
