@@ -20,13 +20,14 @@ The seeded routers, now with probes, showed these guesses to be wrong:
 - An end that has not come blocks all lower numbers. A router's earlier life then cost its next one up to 30 s. Only an end that is about as recent as the stream's own may block.
 - The nearest number names the stream. A restarted router's numbers reach its old end, and then jumped to that stream. Among those that a datagram continues, the latest wins.
 - The first number of a stream shows whether it has turned. Probes in step pass for one that changes its port, so it is the first of a socket.
-- Ends that never came are passed to a further owner. For a router that names its domains for each collector, a replica then got its own old end back, and counted twice.
+- Ends that never came are passed to a further owner, until a datagram has passed each. For a router that gives each collector another port or domain, a replica then got its own old end back, and counted twice. They are now passed on only if nothing has counted since.
+- A stream that has brought an end may count all that follows. Probes that restart in step get mixed up, so the end may be of an earlier life. Nothing counts now that came well before another end of its sub-agent, and a clock that steps back begins another stream.
 
-After those, 600 seeds of each of the four tests counted no packet twice, and lost none unreported. One doubled a rate for a second, which is [20301](bugs/20301-rate-doubles-at-an-unread-move.md).
+The last two showed in only 3 of 1,500 seeds. One of 600 doubled a rate, which is [20301](bugs/20301-rate-doubles-at-an-unread-move.md). After those fixes, 2,500 seeds of each of the four tests found nothing.
 
 ## Counts that wait
 
-To give each router its own fate takes a sum for each router and prefix, which was 2,388 MiB in 90 s. Writing them to disk would be exact, but bounded by nothing. So a router keeps its share of 262,144 sums, and the rest go to a pool of the routers that are in the same state and have the same standby. The same run then took 177 MiB.
+To give each router its own fate takes a sum for each router and prefix, which was 2,388 MiB in 90 s. Writing them to disk would be exact, but bounded by nothing. So a router keeps its share of 262,144 sums, and the rest go to a pool of the routers that are in the same state and have the same standby. The same run then took 177 and 182 MiB.
 
 The price is that a pool counts only if all its routers do. If a replica is cut off for long, and only some of its routers are taken from it meanwhile, the pool is left out and reported. An outage of the witnesses alone moves no router, and loses nothing.
 

@@ -21,3 +21,5 @@ Single datagrams and each router's own sums are bounded, and the rest is summed 
 ## Test
 
 `KeptDatagrams.AnOutageTakesRoomForTheKeysAndNotForEachRoutersKeysAndLosesNothing`, and the other tests of that suite at the limits.
+
+The first script lost nothing in a full run, and in one with an outage of 25 s. An earlier full run, on a machine with a load of about 100, lost 214,968 packets after the outage. Whether the machine or the replica stood still then was not found.

@@ -1,6 +1,6 @@
 # 20301. A rate can double for a moment when a router is given to a replica that has never read the table of owners
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ A replica that knows nothing of the table goes by the declaration. The old holde
 
 ## Fix
 
-None yet. The replica could wait 2 s after such a revision, as a standby does. That would also delay a true owner that starts with an old revision during an outage, and was not tried.
+A replica that signals a router tells of itself in the fast lane as soon as it hears of a revision that it lacks. One that is given a router and has not read the table waits half a second for that news, as it does at its start.
 
 ## Test
 
-    TALLYCAST_OWNER_SEEDS=509 service_test --gtest_filter=SeededOwners.UnderFaultsEachPacketOfSeveral*
+`Owners.NorDoesOneThatHasNeverReadTheTableAndIsGivenARouterWhoseHolderLacksTheRevision` failed before.

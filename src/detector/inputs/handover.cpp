@@ -97,16 +97,17 @@ void Handover::meet(End& end, const Arrived& datagram) {
 }
 
 Fate Handover::judge(const Arrived& datagram) {
+  const Fate fate = fate_of(datagram);
+  has_counted_ = has_counted_ || fate == Fate::kCounted;
+  return fate;
+}
+
+Fate Handover::fate_of(const Arrived& datagram) {
   const Time time = datagram.time;
   const std::span<End> ends = ends_for(datagram);
   if (ends.empty()) {
     // Unless an end has come, the router may name its parts anew for each collector.
-    const bool has_same_parts = has_met_ || same_datagrams_;
-    if (time < (has_same_parts ? since_ : last_there_) + kPathsDiffer) {
-      return Fate::kLeftOut;
-    }
-    are_all_passed_ = are_all_passed_ || !has_same_parts;
-    return Fate::kCounted;
+    return time < (has_met_ || same_datagrams_ ? since_ : last_there_) + kPathsDiffer ? Fate::kLeftOut : Fate::kCounted;
   }
   End* const same = end_like(datagram);
   if (same != nullptr && datagram.mark.number != 0) {
@@ -132,7 +133,6 @@ Fate Handover::judge(const Arrived& datagram) {
   }
   if (fate == Fate::kCounted && !socket.passed) {
     socket.passed = time;
-    std::ranges::for_each(ends, [](End& end) { end.is_passed = true; });
   }
   return fate;
 }
@@ -149,8 +149,13 @@ Fate Handover::judge_by_numbers(const Arrived& datagram, const Stream& stream) {
                                           : goes_on_from(datagram.mark, end.mark, kMostOvertaken) &&
                                                 is_of_same_run(datagram, {end.mark, stream.end_came});
   const auto may_be_later_end = [&](const End& other) {
-    return !other.came && other.last.time + kPathsDiffer >= end.time && may_lag(datagram, other.last) &&
-           (other.last.socket == end.socket || is_of_same_run(other.last, end));
+    // The old owner was still counting well after this datagram.
+    if (other.came.value_or(other.last.time) > datagram.time + kPathsDiffer) {
+      return true;
+    }
+    const bool is_related = other.last.time + kPathsDiffer >= end.time &&
+                            (other.last.socket == end.socket || is_of_same_run(other.last, end));
+    return may_lag(datagram, other.last) && (other.came ? *other.came > datagram.time : is_related);
   };
   return follows && std::ranges::none_of(ends_of(end.mark.part), may_be_later_end) ? Fate::kCounted : Fate::kLeftOut;
 }
@@ -205,7 +210,7 @@ Fate Handover::judge_by_time(const Arrived& datagram, const Arrived& end, const 
 
 void Handover::add_awaited(Ends& ends) const {
   for (const End& end : ends_) {
-    if (!end.came && !end.is_passed && !are_all_passed_) {
+    if (!end.came && !has_counted_) {
       ends.push_back(end.last);
     }
   }

@@ -41,7 +41,7 @@ class Handover {
   Fate judge(const Arrived& datagram);
   /// Whatever arrives then follows the cut.
   [[nodiscard]] bool is_over(Time time) const { return time > over_; }
-  /// Adds the ends that may still be on their way, since a further owner must not count those either.
+  /// Until it has counted a datagram, adds the ends that have not come, since they hold for a further owner too.
   void add_awaited(Ends& ends) const;
 
  private:
@@ -51,8 +51,6 @@ class Handover {
     std::optional<Time> came;
     /// It has been judged.
     bool is_reached = false;
-    /// A datagram has counted without it.
-    bool is_passed = false;
     /// Several datagrams look like it.
     bool is_ambiguous = false;
   };
@@ -68,6 +66,7 @@ class Handover {
     std::optional<Time> passed;
   };
 
+  Fate fate_of(const Arrived& datagram);
   std::span<End> ends_of(std::uint64_t part);
   /// Those that may be its own: its socket's, or else all of its part.
   std::span<End> ends_for(const Arrived& datagram);
@@ -89,7 +88,7 @@ class Handover {
   bool has_turned_ = false;
   /// Some end has come here.
   bool has_met_ = false;
-  bool are_all_passed_ = false;
+  bool has_counted_ = false;
   /// By part and socket.
   std::vector<End> ends_;
   std::map<std::uint32_t, Stream> streams_;

@@ -26,7 +26,8 @@ std::int32_t distance_from(const Arrived& end, const Arrived& datagram) {
   }
   if (ahead >= 0) {
     // Of several that it continues, such as a life that has ended and the next, the one that was heard last wins.
-    return ahead <= kFurthest ? std::max(ahead, step) : kApart;
+    const bool has_restarted = std::chrono::milliseconds(datagram.mark.ms_past(end.mark)) < -kPathsDiffer;
+    return ahead <= kFurthest && !has_restarted ? std::max(ahead, step) : kApart;
   }
   const bool is_overtaken = ahead >= -kFurthestBehind * step && precedes(datagram.mark, end.mark) &&
                             datagram.time - end.time < kOvertakingLasts;

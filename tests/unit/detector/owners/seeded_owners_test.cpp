@@ -263,5 +263,11 @@ TEST(SeededOwners, UnderPlannedChangesEachPacketOfSeveralProbesCountsExactlyOnce
 
 TEST(SeededOwners, UnderFaultsEachPacketOfSeveralProbesCountsOnceOrIsReported) { play_seeds(true, true); }
 
+TEST(SeededOwners, NorDoTheRareHistoriesWithStaleEndsOrAnUnreadTableDoubleAnything) {
+  for (const std::uint64_t seed : {508, 771, 1045, 1143}) {
+    EXPECT_EQ(SeededWorld(seed, true, true).play(), "") << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::detector::owners_test
