@@ -146,25 +146,31 @@ std::uint64_t ExporterGate::end_search(Time now) {
 
 bool ExporterGate::holds_counts() const { return (is_counted_here() || standing_.is_declared) && kept_.counts_since(); }
 
+std::optional<std::size_t> ExporterGates::gate_before(const Router& router, const std::vector<bool>& is_taken) const {
+  // Of two routers that become one, the gate that counts is carried over.
+  std::optional<std::size_t> old;
+  for (const Sender& sender : routers_ ? router.senders : std::vector<Sender>()) {
+    if (const Router* const was = routers_->find(sender);
+        was != nullptr && !is_taken[place_of(*was)] && (!old || !gates_[*old].is_counted_here())) {
+      old = place_of(*was);
+    }
+  }
+  return old;
+}
+
 void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_t self, bool is_contested, Time now) {
   std::vector<ExporterGate> gates;
   std::vector<bool> is_taken(gates_.size());
   self_ = self;
   is_contested_ = is_contested;
   for (const Router& router : routers->all()) {
-    // Of two routers that become one, the gate that counts is carried over.
-    std::optional<std::size_t> old;
-    for (const Sender& sender : routers_ ? router.senders : std::vector<Sender>()) {
-      if (const Router* const was = routers_->find(sender);
-          was != nullptr && !is_taken[place_of(*was)] && (!old || !gates_[*old].is_counted_here())) {
-        old = place_of(*was);
-      }
-    }
+    const std::optional<std::size_t> old = gate_before(router, is_taken);
     if (old) {
       is_taken[*old] = true;
     }
     // It would go by the declaration alone.
-    if (router.owner == self && (!old || (gates_[*old].state() == State::kUnknown && !gates_[*old].is_counted_here()))) {
+    if (router.owner == self &&
+        (!old || (gates_[*old].state() == State::kUnknown && !gates_[*old].is_counted_here()))) {
       ask(now);
     }
     gates.push_back(old ? std::move(gates_[*old]) : ExporterGate(room_, now));

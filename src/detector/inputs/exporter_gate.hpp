@@ -184,6 +184,8 @@ class ExporterGates {
   std::uint64_t lost_sets = 0;
 
  private:
+  /// The place of a newly declared router's present gate, among those that no other has taken.
+  [[nodiscard]] std::optional<std::size_t> gate_before(const Router& router, const std::vector<bool>& is_taken) const;
   void ask(Time now);
   [[nodiscard]] bool records_wait() const;
 

@@ -15,7 +15,8 @@ namespace tallycast::detector {
 /// rumour can tell of it. A replica loses a router unawares in three ways, and each has a number in the rumour:
 ///
 /// - `revision` is the latest that any replica has.
-/// - `stand_ins` keeps rising while a replica signals a router that is or may be declared elsewhere, as a standby does. That
+/// - `stand_ins` keeps rising while a replica signals a router that is or may be declared elsewhere, as a standby does.
+/// That
 ///   concerns only a replica that has not read the table since its start. The stand-in waits until that can have heard.
 /// - `forcings` rises before and while a router is taken by force.
 ///
