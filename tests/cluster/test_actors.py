@@ -327,3 +327,27 @@ def test_the_bans_of_0_3_0_are_taken_over(tmp_path, outputs):
         assert "192.0.2.0/24" in cluster.run("attacks").stdout
     finally:
         cluster.stop()
+
+
+def test_a_restarted_actor_withdraws_the_route_of_a_ban_that_was_lifted_meanwhile(up, tmp_path):
+    cluster = up(replicas=2, rules='version = 1\n[actions.exabgp]\npipe = "pipe"\n')
+    # Only the second actor has a pipe, in a folder of its own.
+    first, second = cluster.replicas
+    home = tmp_path / "second"
+    shutil.copytree(cluster.dir, home)
+    shutil.copy(tmp_path / "rules.toml", home)
+    (home / "cluster.toml").write_text(re.sub(r'"[^"]*rules.toml"', '"rules.toml"', cluster.file.read_text()))
+    second.argv[second.argv.index("--cluster") + 1] = str(home / "cluster.toml")
+    speaker = Speaker(home / "pipe")
+    try:
+        second.restart()
+        eventually(lambda: first.call("/v1/ban", json.dumps({"prefix": VICTIM}))[0] == 200)
+        eventually(lambda: bans(first) == {VICTIM: (True, True)})
+        second.stop()
+        first.call("/v1/unban", json.dumps({"prefix": VICTIM}))
+        second.start()
+        # The bridge would withdraw it too, but only once its lease has run out.
+        eventually(lambda: second.get("/v1/status")["metrics"].get("action_withdrawals") == 1)
+        eventually(lambda: speaker.commands() == [("announce", VICTIM), ("withdraw", VICTIM)])
+    finally:
+        speaker.close()

@@ -183,6 +183,10 @@ void Actions::Actor::keep_routes(Lock& lock, const ExabgpConfig& config) {
     lock.unlock();
     speaker_ = announcer_.keep(wanted, config, Clock::now());
     lock.lock();
+  } else {
+    lock.unlock();
+    announcer_.adopt(config, Clock::now());
+    lock.lock();
   }
   route_trouble_ = speaker_.trouble;
   crew().set_speaker(speaker_.speaks, speaker_.accepted);

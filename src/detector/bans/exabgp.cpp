@@ -1,5 +1,6 @@
 #include "detector/bans/exabgp.hpp"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -15,6 +16,8 @@
 
 namespace tallycast::detector {
 namespace {
+
+constexpr std::string_view kWithdrawById = "withdraw id ";
 
 /// Each id has a byte for each kind of receipt.
 constexpr off_t kReceipts = 4;
@@ -113,7 +116,13 @@ std::string withdraw_command(std::string_view announcement) {
   return fmt::format("withdraw {}", announcement.substr(announcement.find(' ') + 1));
 }
 
+std::string withdraw_command(std::uint64_t id) { return fmt::format("{}{}", kWithdrawById, id); }
+
 std::uint64_t route_id(std::string_view command) {
+  if (std::uint64_t id = 0;
+      command.starts_with(kWithdrawById) && absl::SimpleAtoi(std::string(command.substr(kWithdrawById.size())), &id)) {
+    return id;
+  }
   // As many as leave room for kReceipts bytes of each in a file offset.
   constexpr std::size_t kDigits = 15;
   const std::string digest = sha256_hex({std::as_bytes(std::span(route_in(command, " next-hop ")))});
@@ -192,6 +201,22 @@ Receipt receipt_for(const Descriptor& pipe, std::uint64_t id) {
   struct flock lock = lock_on(id, F_WRLCK, 0, kReceipts);
   const bool is_locked = ::fcntl(pipe.fd(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   return is_locked ? static_cast<Receipt>(lock.l_start % kReceipts) : Receipt::kNone;
+}
+
+// The kernel names any one lock in a range, so the ranges on both sides of that are searched in turn.
+std::vector<std::uint64_t> receipted_routes(const Descriptor& pipe) {
+  std::vector<std::uint64_t> ids;
+  for (std::vector<std::pair<off_t, off_t>> ranges{{kRivalId + 2, kNoteStart / kReceipts}}; !ranges.empty();) {
+    const auto [first, end] = ranges.back();
+    ranges.pop_back();
+    struct flock lock = lock_on(first, F_WRLCK, 0, (end - first) * kReceipts);
+    if (first < end && ::fcntl(pipe.fd(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) {
+      const off_t id = std::max(lock.l_start / kReceipts, first);
+      ids.push_back(id);
+      ranges.insert(ranges.end(), {{first, id}, {id + 1, end}});
+    }
+  }
+  return ids;
 }
 
 }  // namespace tallycast::detector

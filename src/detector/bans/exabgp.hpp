@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "detector/bans/ban.hpp"
 #include "detector/policy/config.hpp"
@@ -19,7 +20,9 @@ inline constexpr Duration kRenewal = std::chrono::seconds(2);
 std::string announce_command(const Route& route, const Response& response);
 /// The command that undoes an announcement.
 std::string withdraw_command(std::string_view announcement);
-/// It is the same for both commands, and for any next hop and communities.
+/// The same, for the bridge alone, where only the route's id is known.
+std::string withdraw_command(std::uint64_t id);
+/// It is the same for all of these commands, and for any next hop and communities.
 std::uint64_t route_id(std::string_view command);
 std::uint64_t route_id(const Route& route);
 /// As ExaBGP names it, such as "ipv6 flow".
@@ -47,6 +50,8 @@ bool take_pipe(const Descriptor& pipe);
 /// permission, any number of actors can read it, and the kernel takes it away when the bridge dies.
 void give_receipt(const Descriptor& pipe, std::uint64_t id, Receipt receipt);
 Receipt receipt_for(const Descriptor& pipe, std::uint64_t id);
+/// The ids of all routes that have a receipt.
+std::vector<std::uint64_t> receipted_routes(const Descriptor& pipe);
 /// A sentence from the bridge on what is wrong, or none. It travels in the same way.
 void give_note(const Descriptor& pipe, std::string_view text);
 std::string note_on(const Descriptor& pipe);

@@ -1,7 +1,10 @@
 #include "detector/routes/announcer.hpp"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
+
+#include <ranges>
 
 #include "detector/bans/file.hpp"
 
@@ -33,19 +36,37 @@ bool send(const Descriptor& pipe, const std::string& command) {
 
 }  // namespace
 
-Announcer::State Announcer::keep(const Wanted& wanted, const ExabgpConfig& config, Time now) {
+void Announcer::adopt(const ExabgpConfig& config, Time now) {
   if (config.pipe != pipe_) {
     try {
       withdraw_all_but({.shared_serial = UINT64_MAX}, open_pipe(std::exchange(pipe_, config.pipe)), now);
-      leases_.clear();
+      forget();
     } catch (const Error&) {
-      leases_.clear();  // A bridge that cannot be told withdraws the routes when their leases end.
+      forget();  // A bridge that cannot be told withdraws the routes when their leases end.
     }
   }
+  if (has_adopted_ || pipe_.empty()) {
+    return;
+  }
+  try {
+    // A bridge with no session gives no receipts for routes.
+    const Descriptor pipe = open_pipe(pipe_);
+    const Receipt speaker = receipt_for(pipe, kSpeakerId);
+    has_adopted_ = speaker == Receipt::kAccepted || speaker == Receipt::kRefused;
+    for (const std::uint64_t id : receipted_routes(pipe)) {
+      leases_.try_emplace(id);
+    }
+  } catch (const Error&) {
+    return;  // keep() reports that.
+  }
+}
+
+Announcer::State Announcer::keep(const Wanted& wanted, const ExabgpConfig& config, Time now) {
+  adopt(config, now);
   try {
     return pipe_.empty() ? State{} : keep_on_pipe(wanted, config, now);
   } catch (const Error& error) {
-    for (auto& [route, lease] : leases_) {
+    for (auto& [id, lease] : leases_) {
       lease.began = now;
     }
     return {.trouble =
@@ -55,18 +76,21 @@ Announcer::State Announcer::keep(const Wanted& wanted, const ExabgpConfig& confi
 }
 
 bool Announcer::withdraw_all_but(const Wanted& wanted, const Descriptor& pipe, Time now) {
+  const auto ids = std::views::values(wanted.routes);
+  const absl::flat_hash_set<std::uint64_t> kept(ids.begin(), ids.end());
   bool waits = false;
   for (auto next = leases_.begin(); next != leases_.end();) {
     const auto lease = next++;
+    const std::string& command = lease->second.command;
     auto& dropped = lease->second.dropped;
-    if (wanted.routes.contains(lease->first)) {
+    if (kept.contains(lease->first)) {
       dropped.reset();
       continue;
     }
     dropped = dropped.value_or(std::pair(wanted.serial, now));
     if (wanted.shared_serial < dropped->first && now - dropped->second < kRenewal) {
       waits = true;
-    } else if (send(pipe, withdraw_command(lease->second.command))) {
+    } else if (send(pipe, command.empty() ? withdraw_command(lease->first) : withdraw_command(command))) {
       report_->count(Event::kWithdraw);
       leases_.erase(lease);
     }
@@ -80,8 +104,8 @@ Announcer::State Announcer::keep_on_pipe(const Wanted& wanted, const ExabgpConfi
   State state{.speaks = true};
   // New routes go first, so that traffic is not let in while a Flowspec rule gives way to a blackhole.
   for (const auto& [route, id] : wanted.routes) {
-    const auto [found, is_new] = leases_.try_emplace(route);
-    Lease& lease = found->second;
+    Lease& lease = leases_[id];
+    const bool is_new = lease.command.empty();
     const auto own = wanted.responses.find(route.prefix);
     const Response& response = own == wanted.responses.end() ? config.blackhole : own->second;
     if (std::string command = announce_command(route, response); command != lease.command) {

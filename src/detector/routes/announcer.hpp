@@ -38,13 +38,20 @@ class Announcer {
 
   explicit Announcer(Report& report) : report_(&report) {}
 
-  /// Announces or renews the wanted routes, and withdraws the others that it announced before.
+  /// Takes the routes that the bridge has for its own, as an earlier run may have left them. It does so only once.
+  /// Call it before this actor catches up, since another that shares the pipe may announce a ban that this one lacks.
+  void adopt(const ExabgpConfig& config, Time now);
+  /// Announces or renews the wanted routes, and withdraws the others that it has announced or adopted.
   State keep(const Wanted& wanted, const ExabgpConfig& config, Time now);
   /// Stops renewing, and withdraws nothing: another actor on this host may still want the routes.
-  void forget() { leases_.clear(); }
+  void forget() {
+    leases_.clear();
+    has_adopted_ = false;
+  }
 
  private:
   struct Lease {
+    /// Empty for a route that is only adopted.
     std::string command;
     Time began;
     Time sent;
@@ -63,7 +70,9 @@ class Announcer {
 
   Report* report_;
   std::filesystem::path pipe_;
-  std::map<Route, Lease> leases_;
+  /// By the ids of their routes.
+  std::map<std::uint64_t, Lease> leases_;
+  bool has_adopted_ = false;
   /// Since when every look at the pipe has found commands waiting.
   std::optional<Time> unread_since_;
 };

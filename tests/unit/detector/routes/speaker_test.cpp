@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <ranges>
+#include <sstream>
 
 #include "detector/routes/announcer.hpp"
 #include "detector/routes/exabgp_config.hpp"
@@ -405,6 +406,42 @@ TEST(Announcer, AWithdrawalWaitsUntilTheOtherActorsKnowItsCause) {
             "announce route 10.0.0.1/32 next-hop 192.0.2.1 community [ 65535:666 ] origin igp\n");
   EXPECT_EQ(sent({{}, 6, 5}), "");
   EXPECT_EQ(sent({{}, 7, 6}), "withdraw route 10.0.0.1/32 next-hop 192.0.2.1 community [ 65535:666 ] origin igp\n");
+}
+
+TEST(Announcer, ANewRunWithdrawsTheRoutesThatTheLastOneLeftAndThatAreNoLongerWanted) {
+  const Folder folder;
+  const ExabgpConfig config{.pipe = folder.pipe("pipe")};
+  const Descriptor bridge(::open(config.pipe.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  ASSERT_TRUE(take_pipe(bridge));
+  give_note(bridge, "a note is no route");
+  give_receipt(bridge, kSpeakerId, Receipt::kAccepted);
+  Announcer::Wanted wanted;
+  std::set<std::uint64_t> lifted;
+  for (unsigned host = 0; host < 40; ++host) {
+    const Route route{{Address::ipv4(0x0A00'0000 + host), 32}};
+    give_receipt(bridge, route_id(route), Receipt::kAccepted);
+    if (host % 2 == 0) {
+      wanted.routes[route] = route_id(route);
+    } else {
+      lifted.insert(route_id(route));
+    }
+  }
+  Report report;
+  Announcer announcer(report);
+  announcer.keep({wanted.routes, 1, 0}, config, Time(1000s));
+  // Another actor has a new ban, of which this one has yet to hear.
+  give_receipt(bridge, route_id(blackhole("10.9.9.9")), Receipt::kAccepted);
+  announcer.keep({wanted.routes, 1, 1}, config, Time(1000s));
+  std::string text(10'000, ' ');
+  text.resize(std::max<ssize_t>(::read(bridge.fd(), text.data(), text.size()), 0));
+  std::set<std::uint64_t> withdrawn;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("withdraw ")) {
+      withdrawn.insert(route_id(line));
+    }
+  }
+  EXPECT_EQ(withdrawn, lifted);
 }
 
 }  // namespace
