@@ -1,6 +1,7 @@
 """The page, in a real browser."""
 
 import re
+import signal
 
 import pytest
 from browser import Browser
@@ -65,6 +66,21 @@ def test_the_page_shows_traffic_and_alerts_and_says_when_they_are_stale(browser,
     replica.stop()
     shows("#freshness", "does not answer")
     assert dimmed()
+
+
+def test_the_figures_turn_grey_when_the_replica_stands_still_however_long_its_calls_may_take(browser, up):
+    cluster = up(replicas=1)
+    browser.open(cluster.replicas[0].url)
+    # No call is given up, as in a cluster whose regions are far apart.
+    browser.evaluate("void (AbortSignal.timeout = () => new AbortController().signal)")
+    browser.submit("#token", cluster.token)
+    eventually(lambda: " ms" in browser.text("#freshness"))
+    cluster.replicas[0].pause()
+    try:
+        eventually(lambda: "does not answer" in browser.text("#freshness"))
+    finally:
+        cluster.replicas[0].send(signal.SIGCONT)
+    eventually(lambda: "does not answer" not in browser.text("#freshness"))
 
 
 def test_the_page_names_the_victim_and_bans_and_unbans(browser, up, tmp_path):

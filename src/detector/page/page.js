@@ -376,24 +376,31 @@ async function release() {
   while (performance.now() < pressedUntil) await sleep(50);
 }
 
-// With `isVital`, the badge tells of a failure for as long as it lasts.
+// With `isVital`, the badge tells of a failure for as long as it lasts. What is shown is lost after `timeoutMs`, though
+// the call may go on for longer.
 async function follow({ path, show, fail, isVital, intervalMs = POLL_MS, timeoutMs = 5 * POLL_MS }) {
+  const lose = (error) => {
+    if (isVital) losses.set(show, error);
+    fail(error);
+    showFreshness();
+  };
   for (;;) {
     if (sessionStorage.getItem("token") === null) {
       await sleep(100);
       continue;
     }
+    const late = isVital && setTimeout(() => lose(new CallError("this replica does not answer")), timeoutMs);
     const outcome = await call(path(), timeoutMs).catch((error) => error);
+    clearTimeout(late);
     await release();
     try {
       if (outcome instanceof Error) throw outcome;
       show(outcome);
       losses.delete(show);
+      showFreshness();
     } catch (error) {
-      if (isVital) losses.set(show, error);
-      fail(error);
+      lose(error);
     }
-    showFreshness();
     await sleep(intervalMs);
   }
 }
