@@ -29,6 +29,21 @@ So a script runs at least once, and each run has an id by which to drop a repeat
 `AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans` in `tests/unit/act/coordinator_test.cpp`. The last two tests in
 `tests/cluster/test_stalled_actor_slow.py` bring both repeats about, and require the first run's id.
 
+## Why no fix exists
+
+An actor has decided on a run, has told the others so, and has started the script. Then its host loses power for good.
+
+| history | the script | what is right |
+| --- | --- | --- |
+| A | It had yet to reach the router. | Another host must run it, or the flood is never stopped. |
+| B | It had just set the blackhole, and had yet to exit. | No other host may run it. |
+
+In both, every other node has had the same messages, and gets no more. So the next leader does the same in both, and is wrong in one. A further note before the start, or after the exit, only moves the moment at which the power goes. Nor can the script's effect be looked up, since only the script knows what it is.
+
+A stall gives the same pair. An actor that is stopped just before it starts a script looks to the others like the host of history A, for as long as it is stopped. If it checks again on waking, it can be stopped just after that check.
+
+So the assumption needs to cover only a run whose actor fell silent between deciding on it and reporting its end.
+
 ## Tried
 
 A wrapper around each script could note its exit for the actor's next life. That would help only where the script outlives the actor, which the

@@ -209,6 +209,9 @@ class Coordinator {
   /// The unban that has lifted what an output was told, or null.
   [[nodiscard]] const Order* unban_of(const OutputRecord& told) const;
   void log_scripts(Time now);
+  /// Each kind of run waits in a line of its own.
+  enum class ScriptLine : std::uint8_t { kFlood, kOrder, kUnban, kRetry };
+  [[nodiscard]] ScriptLine line_of(const BanSubject& subject, bool on, bool is_retry) const;
   void note_cut_short(const std::set<BanSubject>& running);
   /// Adds its author and alert. `before` is what it follows, or null.
   void describe(Notification& notification, const OutputRecord* before) const;

@@ -380,6 +380,21 @@ void Coordinator::note_cut_short(const std::set<BanSubject>& running) {
   }
 }
 
+Coordinator::ScriptLine Coordinator::line_of(const BanSubject& subject, bool on, bool is_retry) const {
+  using enum ScriptLine;
+  if (is_retry) {
+    return kRetry;
+  }
+  if (on) {
+    const auto ban = plan_.bans.find(subject.target);
+    return ban != plan_.bans.end() && ban->second.ordered ? kOrder : kFlood;
+  }
+  const OutputRecord* const told = board_.find(subject);
+  return told != nullptr && unban_of(*told) != nullptr ? kOrder : kUnban;
+}
+
+// A free place goes to the line that has the fewest. So a flood does not wait for a queue of orders, and a carpet keeps
+// no unban or order waiting.
 std::vector<Notification> Coordinator::scripts(const std::set<BanSubject>& running, Time now) {
   plan(now);
   note_cut_short(running);
@@ -387,21 +402,29 @@ std::vector<Notification> Coordinator::scripts(const std::set<BanSubject>& runni
   std::ranges::transform(running, std::inserter(busy, busy.end()), &BanSubject::target);
   std::vector<Notification> owed =
       running.size() < kMostScripts ? notifications(RecordKind::kScript, now) : std::vector<Notification>();
-  // A flood cannot wait for a queue of orders.
-  std::ranges::stable_sort(owed, {}, [](const Notification& it) {
-    return std::tuple(it.record.runs != 0, it.by_hand || !it.record.on, it.banned_since);
+  using enum ScriptLine;
+  std::array<std::size_t, raw(kRetry) + 1> places{};
+  for (const BanSubject& subject : running) {
+    if (const OutputRecord* const told = board_.find(subject)) {
+      ++places.at(raw(line_of(subject, told->on, told->runs > 1)));
+    }
+  }
+  std::ranges::stable_sort(owed, {}, [this](const Notification& it) {
+    return std::pair(it.banned_since, it.record.on ? 0 : board_.find(it.record.subject)->stamp);
   });
-  auto retries = static_cast<std::size_t>(std::ranges::count_if(running, [this](const BanSubject& it) {
-    const OutputRecord* const told = board_.find(it);
-    return told != nullptr && told->runs > 1;
-  }));
+  std::multimap<std::pair<std::size_t, ScriptLine>, const Notification*> turns;
+  for (const Notification& notification : owed) {
+    const OutputRecord& record = notification.record;
+    const ScriptLine line = line_of(record.subject, record.on, record.runs != 0);
+    if (!busy.contains(record.subject.target) &&
+        places.at(raw(line)) < (line == kRetry ? kMostRetries : kMostScripts)) {
+      turns.emplace(std::pair(places.at(raw(line))++, line), &notification);
+    }
+  }
   std::vector<Notification> scripts;
-  for (Notification& notification : owed) {
-    const bool is_retry = notification.record.runs != 0;
-    if (busy.size() < kMostScripts && (!is_retry || retries < kMostRetries) &&
-        busy.insert(notification.record.subject.target).second) {
-      retries += is_retry ? 1 : 0;
-      seal(scripts.emplace_back(notification), now);
+  for (const Notification* const notification : std::views::values(turns)) {
+    if (busy.size() < kMostScripts && busy.insert(notification->record.subject.target).second) {
+      seal(scripts.emplace_back(*notification), now);
     }
   }
   return scripts;

@@ -126,6 +126,25 @@ TEST(Notifications, AFloodsScriptGoesBeforeThoseOfOrders) {
   EXPECT_EQ(world.told[victim(998)], "b");
 }
 
+TEST(Notifications, ACarpetKeepsNoUnbanOrOrderWaiting) {
+  World world;
+  world.ban(0, victim(1));
+  world.floods = {victim(2)};
+  world.run(5s);
+  world.floods.clear();
+  world.unban(0, victim(1));
+  world.ban(0, victim(3));
+  // More floods begin in each step than scripts can run in it.
+  for (unsigned next = 10; next < 1200 && world.told[victim(2)] != "bu"; world.run(kActorStep)) {
+    for (const unsigned end = next + 12; next < end; ++next) {
+      world.floods.insert(victim(next));
+    }
+  }
+  EXPECT_EQ(world.told[victim(1)], "bu");
+  EXPECT_EQ(world.told[victim(2)], "bu");
+  EXPECT_EQ(world.told[victim(3)], "b");
+}
+
 TEST(Notifications, FourSlowScriptsHoldUpNoRetry) {
   World world;
   world.scripts_fail = true;
