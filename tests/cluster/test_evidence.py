@@ -169,6 +169,18 @@ def test_bursts_and_a_spread_flood_are_flagged_and_not_banned(up, tmp_path, log)
     assert flagged(cluster) == set(nets)
 
 
+def test_status_says_why_a_host_that_gets_only_bursts_is_not_banned(up, tmp_path, log):
+    packets = [it for at in range(60) for it in stream(lambda i: udp(VICTIM, 123, source=i), 5000, at, at + 0.1)]
+    cluster = up(
+        "--pcap",
+        write_pcap(tmp_path / "in.pcap", packets),
+        replicas=1,
+        prefixes=[NET],
+        rules=log.rules("host_pps = 1000\nhold_ms = 2000"),
+    )
+    eventually(lambda: f"{VICTIM}/32 is flagged, but nothing is banned" in problems(cluster.replicas[0]))
+
+
 def test_quiet_traffic_that_tips_a_long_window_over_is_not_banned(up, tmp_path, log):
     packets = stream(to(VICTIM), 8000, 0, 1) + stream(lambda i: udp(host(i), 443, source=i), 1000, 0, 4)
     cluster = replay(up, tmp_path, packets, log.rules("pps = 2000\nwindow_ms = 5000"), last_per_s=20_000)

@@ -34,7 +34,8 @@ void interrupt(Json& entry, WallTime closed) {
   entry.update({{"active", false}, {"ended", entry.at("updated")}, {kInterrupted, true}});
   if (entry.contains(kClosed)) {
     const milliseconds length(entry.at("duration_ms").get<std::int64_t>());
-    entry.update({{"ended", to_utc(wall_time_in(entry.at("started")) + length)}, {kClosed, to_utc(closed)}});
+    entry.update({{"ended", to_utc(wall_time_in(entry.at("started")) + length)},
+                  {kClosed, std::max(entry.at(kClosed), Json(to_utc(closed)))}});
   }
 }
 

@@ -13,6 +13,7 @@
 namespace tallycast::detector {
 
 /// Until when more traffic would have been a part of the same attack. Before version 5, that was its end.
+/// In an active entry it is null, or what holds if its actor dies before the next version.
 inline constexpr const char* kClosed = "closed";
 /// Its actor stopped watching before it was closed.
 inline constexpr const char* kInterrupted = "interrupted";

@@ -111,6 +111,9 @@ void AttackTracker::serve_feed(Time now) {
   inbox_bytes_ = 0;
   lock.unlock();
   for (Batch& batch : batches) {
+    for (const std::uint16_t heir : batch.heirs) {
+      sightings_.successions.insert({batch.ingress, heir});
+    }
     feed_.take(std::move(batch), now);
   }
   for (const auto& [ingress, wishes] : feed_.take_wishes()) {
@@ -255,7 +258,8 @@ void AttackTracker::enter_host(Case& attack, Time now) {
     return;
   }
   const Terms terms = ban_rules().terms_for(*rule, prefix_of(attack.alert.target()));
-  if (!terms.may_ban || !terms.is_proved_by_meters) {
+  attack.is_for_meters = terms.may_ban && terms.is_proved_by_meters;
+  if (!attack.is_for_meters) {
     return;
   }
   const RateLimit needed{terms.allowance.limit, terms.allowance.period};
@@ -264,6 +268,9 @@ void AttackTracker::enter_host(Case& attack, Time now) {
     conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed;
     conviction.findings = findings_of(attack);
     weigh(attack, conviction);
+    if (conviction.is_proof) {
+      attack.last_proved = conviction.lasting ? now : conviction.last_over;
+    }
     sightings_.verdicts.push_back({std::move(conviction), attack.alert});
   }
 }
@@ -318,17 +325,20 @@ void AttackTracker::close(Case& attack, Time now) {
   agenda_.remove(attack.serial);
 }
 
+void AttackTracker::record(Case& attack, const Alert& alert) {
+  const RulesFile& rules = configuration_->rules;
+  const std::optional<Inquiry>& inquiry = attack.inquiry;
+  attack.is_recorded =
+      inquiry ? recorder_.flag(alert, inquiry->tracked(), inquiry->terms(), Clock::now())
+              : recorder_.flag(alert, {}, {.allowance = {alert.limit, rules.actions.confirm}, .window = rules.window},
+                               Clock::now());
+}
+
 void AttackTracker::take(const Alert& alert) {
   const auto serial = serials_.find(alert.id);
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
-  const RulesFile& rules = configuration_->rules;
-  if (attack.inquiry) {
-    recorder_.flag(alert, attack.inquiry->tracked(), attack.inquiry->terms(), Clock::now());
-  } else {
-    recorder_.flag(alert, {}, {.allowance = {alert.limit, rules.actions.confirm}, .window = rules.window},
-                   Clock::now());
-  }
+  record(attack, alert);
   take_sums(attack, alert.metered);
   attack.alert.rule = alert.rule;
   attack.alert.limit = alert.limit;
@@ -406,7 +416,7 @@ void AttackTracker::shed(Time now) {
     Case& attack = found->second;
     if (!attack.closed && attack.alert.ended && attack.looked < *attack.alert.ended &&
         attack.slot.stage != Agenda::Stage::kProved) {
-      passed_over_ += attack.slot.stage == Agenda::Stage::kNew ? 1 : 0;
+      passed_over_ += attack.slot.stage == Agenda::Stage::kNew && attack.is_recorded ? 1 : 0;
       close(attack, now);
     }
   }
@@ -418,6 +428,13 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
     Case& attack = cases_.at(serial);
     if (attack.inquiry->wants_counts() || cases_.size() > kMostRefreshed) {
       take_sums(attack, host_.metered(attack.latest_alert));
+    }
+    // Its flood may have grown, or the recorder's backlog shrunk.
+    if (!attack.is_recorded && attack.alert.active()) {
+      Alert latest = attack.alert;
+      latest.id = attack.latest_alert;
+      latest.peak = highest(latest.peak, attack.rates.peak());
+      record(attack, latest);
     }
     feed_.give(attack.alert, *attack.inquiry, now);
     const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
@@ -517,12 +534,13 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
       attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
   // The alert of a short burst has ended by then.
   const Duration patience = terms.allowance.period + terms.hold;
-  if (!terms.may_ban || now - unbanned_since < kUndecidedTooLong + travel() + patience) {
+  if (!(terms.may_ban || attack.is_for_meters) || now - unbanned_since < kUndecidedTooLong + travel() + patience) {
     return "";
   }
-  return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",
-                     prefix,
-                     attack.inquiry->wants_counts() ? "" : R"( To ban it as a whole, set ban_unit = "prefix".)");
+  return fmt::format(
+      "{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}", prefix,
+      attack.inquiry->wants_counts() || attack.is_for_meters ? ""
+                                                             : R"( To ban it as a whole, set ban_unit = "prefix".)");
 }
 
 void AttackTracker::tidy(Time now) {
@@ -542,6 +560,7 @@ void AttackTracker::tidy(Time now) {
       if (is_latest) {
         latest_serials_.erase(latest);
       }
+      passed_over_ += attack.is_recorded ? 0 : 1;
       serials_.erase(attack.latest_alert);
       next = cases_.erase(next);
     } else {
@@ -559,12 +578,14 @@ std::string AttackTracker::backlog_problem(Time now) {
     last_unstudied_ = now;
   }
   unstudied_ = now - last_unstudied_ > kBacklogShown ? 0 : unstudied_;
-  if (unstudied_ == 0 && now - agenda_.next_due().value_or(now) < kUndecidedTooLong) {
+  if (unstudied_ == 0 &&
+      now - std::min(agenda_.next_due().value_or(now), recorder_.due().value_or(now)) < kUndecidedTooLong) {
     return "";
   }
   return fmt::format(
-      "There are more attacks than this actor can study, so victims are found and banned late. {} ended before it "
-      "could look at them.",
+      "There are more attacks than this actor can study, so victims are found, banned and recorded late. {} ended "
+      "before it "
+      "could look at them or record them.",
       unstudied_);
 }
 

@@ -1,6 +1,8 @@
 // An actor's study of each alert: whom to ban, and what to record.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -86,6 +88,10 @@ class AttackTracker {
     std::optional<Time> last_proved;
     /// When the actions must next be told of a sum's alert, or of what the meters say of a host.
     std::optional<Time> verdict_due;
+    /// The rules ban its host on the meters' proof, and not on the inquiry's.
+    bool is_for_meters = false;
+    /// The recorder has had room for its latest alert.
+    bool is_recorded = false;
   };
 
   void run();
@@ -103,6 +109,7 @@ class AttackTracker {
   void schedule(Case& attack, Time due);
   void close(Case& attack, Time now);
   void take(const Alert& alert);
+  void record(Case& attack, const Alert& alert);
   /// The case of an alert that has just started: a new one, or that of a flood which has outlasted its last alert.
   Case& open(const Alert& alert);
   void study(std::span<const std::uint64_t> serials);
@@ -143,18 +150,18 @@ class AttackTracker {
   /// By serial, and the serials by the ids of their latest alerts.
   std::map<std::uint64_t, Case> cases_;
   std::map<std::uint64_t, std::uint64_t> serials_;
-  std::map<WholeSubject, std::uint64_t> latest_serials_;
+  absl::flat_hash_map<WholeSubject, std::uint64_t> latest_serials_;
   std::uint64_t last_serial_ = 0;
   /// The cases that are not closed and have an inquiry.
   Agenda agenda_;
   /// The cases whose alerts ended lately, oldest first.
   std::deque<std::pair<Time, std::uint64_t>> ended_;
-  /// Of the latest backlog: how many attacks got no look at all, and when that number last grew.
+  /// Of the latest backlog: how many attacks got no look or no record, and when that number last grew.
   std::uint64_t unstudied_ = 0;
   Time last_unstudied_;
 
   AlertMail<Alert> mail_;
-  /// Attacks that got no look since the last tidy().
+  /// Attacks that got no look or no record since the last tidy().
   std::atomic<std::uint64_t> passed_over_ = 0;
   std::atomic<bool> stopping_ = false;
 

@@ -166,6 +166,7 @@ void Chronicle::flag(const Alert& alert) {
 void Chronicle::count(const Span& sum) {
   Flag& flag = flags_.back();
   flag.metered.add(sum);
+  flag.peak = highest(flag.peak, sum.load.rate_over(std::max(sum.end - sum.begin, kStep)));
   flag.has_changed = true;
   if (sum.load.surprise(flag.alert.limit, sum.end - sum.begin) > 0) {
     // A sum's span is at least as long as the time between two lists.
@@ -207,6 +208,12 @@ void Chronicle::hear(const SampledTraffic& sampled, Time from) {
     }
   }
   if ((sampled.has_gap && !only_address()) || sampled.has_claims) {
+    step_at(std::max(from, taken_) + kStep).has_gap = true;
+  }
+}
+
+void Chronicle::begin_samples(Time from) {
+  if (from > proves_from_) {
     step_at(std::max(from, taken_) + kStep).has_gap = true;
   }
 }
@@ -462,7 +469,9 @@ void Chronicle::tell_flag(Flag& flag, bool all, std::vector<AttackRecord>& news)
   if (is_active) {
     record.alert.ended.reset();
   }
+  record.alert.peak = highest(flag.alert.peak, flag.peak);
   record.rates = flag.metered;
+  record.is_metered = true;
   record.findings = flag.findings;
   record.missing = missing_in(record);
   news.push_back(std::move(record));
@@ -499,6 +508,11 @@ void Chronicle::tell_flood(Flood& flood, const std::optional<Address>& victim, b
   alert.limit = flood.limit;
   alert.rate = flood.rate;
   alert.peak = highest(flood.best_peak(), by_arrivals.value_or(Rate{}));
+  record.is_metered = counts_ && &flood == &*counts_;
+  if (record.is_metered) {
+    const auto [bits, packets] = highest(flag.alert.peak, flag.peak);
+    alert.peak = {std::min(alert.peak.bits_per_s, bits), std::min(alert.peak.packets_per_s, packets)};
+  }
   alert.ingresses = flood.course.ingresses.shares();
   alert.ended = is_active ? std::nullopt : std::optional(flood.resumes_by);
   record.missing = missing_in(record);

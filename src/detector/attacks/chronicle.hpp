@@ -45,6 +45,8 @@ struct AttackRecord : Extent {
   std::vector<Sample> packets;
   /// The ingresses whose samples of some of its time did not come.
   std::vector<std::uint16_t> missing;
+  /// Its rates are the meters' sums. Their times are rounded outward, so they seem higher where two overlap.
+  bool is_metered = false;
 };
 
 /// It takes the traffic in steps, in the order in which that passed, and takes a step only once every ingress has been
@@ -55,6 +57,7 @@ class Chronicle {
   Chronicle(const std::optional<Prefix>& tracked, Terms terms, const Alert& first);
 
   [[nodiscard]] const std::optional<Prefix>& tracked() const { return tracked_; }
+  [[nodiscard]] Duration hold() const { return terms_.hold; }
   [[nodiscard]] Time opened() const { return opened_; }
   [[nodiscard]] const Alert& latest_alert() const { return flags_.back().alert; }
   void set_terms(const std::optional<Prefix>& tracked, Terms terms);
@@ -67,6 +70,8 @@ class Chronicle {
   void count(const Span& sum);
   /// The ingress had said that it had nothing more from before `from`.
   void hear(const SampledTraffic& sampled, Time from);
+  /// What an ingress sampled before then has gone to other actors, though the meters' sums may have it.
+  void begin_samples(Time from);
   /// Its samples between these times are lost.
   void miss(std::uint16_t ingress, Time from, Time to);
 
@@ -117,6 +122,8 @@ class Chronicle {
     bool has_changed = true;
     /// Traffic in a far region passed up to this much before `began`.
     Duration lag{};
+    /// The highest rate of any one of the meters' sums.
+    Rate peak;
 
     [[nodiscard]] int fit(const Extent& flood) const;
     /// Those that explain it best.

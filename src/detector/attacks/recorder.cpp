@@ -1,6 +1,7 @@
 #include "detector/attacks/recorder.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "detector/actor/alert_json.hpp"
@@ -28,6 +29,10 @@ constexpr Duration kTurnInterval = milliseconds(100);
 constexpr Duration kBetweenVersions = std::chrono::seconds(1);
 constexpr std::size_t kFilesInTurn = 64;
 constexpr int kMostSlowing = 20;
+/// Any flood gets a chronicle while there are fewer than the history keeps. Each doubling of its multiple of the limit,
+/// up to the second figure, allows so many more. So a carpet leaves room for every flood that is larger than its own.
+constexpr double kFilesForDoubling = 1024;
+constexpr double kLargestFlood = 1 << 20U;
 /// The packets that are kept for all attacks together, and the least and most for one.
 constexpr std::size_t kPacketsForAll = 131'072;
 constexpr std::size_t kFewestKept = 128;
@@ -49,14 +54,14 @@ std::string subject_of_packets(const AttackRecord& record, const std::optional<P
   return tracked ? (is_of_prefix ? packets_to_prefix : packets_to_victim)(*tracked) : kPacketsOfSum;
 }
 
-Json entry_for(const AttackRecord& record, std::uint64_t id, const Archive& archive, Time now) {
+Json entry_for(const AttackRecord& record, std::uint64_t id, Time resumes_by, const Archive& archive, Time now) {
   const auto wall = [&](Time time) { return WallTime(floor<milliseconds>(time.time_since_epoch() + archive.to_wall)); };
   const WallTime began = wall(record.began);
   const WallTime last_over = std::max(began, wall(record.last_over));
   const RateCurve plot = record.is_explained ? RateCurve() : finished_plot(record);
   Alert alert = record.alert;
   alert.id = id;
-  alert.peak = highest(alert.peak, plot.peak());
+  alert.peak = highest(alert.peak, record.is_metered ? Rate{} : plot.peak());
   Json json = alert_json(alert, *archive.table, *archive.names);
   json.update(findings_json(record.is_explained ? Findings() : *record.findings));
   json.update({{"started", to_utc(began)},
@@ -66,7 +71,7 @@ Json entry_for(const AttackRecord& record, std::uint64_t id, const Archive& arch
                {"actions", Json::array()},
                {"rates", rates_json(plot, archive.to_wall, alert.peak)},
                {"updated", to_utc(wall(now))},
-               {kClosed, alert.active() ? Json() : Json(to_utc(wall(*alert.ended)))}});
+               {kClosed, to_utc(wall(alert.ended.value_or(resumes_by)))}});
   if (record.kind == Kind::kRest) {
     json[kOfRest] = true;
   }
@@ -84,15 +89,20 @@ Json entry_for(const AttackRecord& record, std::uint64_t id, const Archive& arch
 
 }  // namespace
 
-void Recorder::flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now) {
+bool Recorder::flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now) {
   const WholeSubject subject = alert.subject();
   const auto known = files_.find(subject);
+  const double doublings = std::log2(std::clamp(share_of(alert.peak, alert.limit), 1.0, kLargestFlood));
+  if (known == files_.end() && static_cast<double>(files_.size()) >= kAttacksKept + (kFilesForDoubling * doublings)) {
+    return false;
+  }
   const bool is_new = known == files_.end() || alert.id != known->second.chronicle.latest_alert().id;
   File& file = (known != files_.end() ? known : files_.emplace(subject, File{{tracked, terms, alert}}).first)->second;
   file.chronicle.flag(alert);
   if (is_new) {
     schedule(subject, file, now);
   }
+  return true;
 }
 
 void Recorder::set_terms(const WholeSubject& subject, const std::optional<Prefix>& tracked, const Terms& terms) {
@@ -145,6 +155,7 @@ void Recorder::serve(const WholeSubject& subject, SampleFeed& feed, const Archiv
   const bool is_early = slowing == 1 && now < chronicle.latest_alert().started + kEarlyTurnsLast;
   const bool writes_all = is_early || chronicle.is_over() || now >= file.written + (slowing * kBetweenVersions);
   file.written = writes_all ? now : file.written;
+  file.next_version = now + (slowing * (kBetweenVersions + kTurnInterval));
   std::map<std::uint64_t, Json> entries;
   for (const AttackRecord& record : chronicle.take_news(writes_all)) {
     remember(record);
@@ -175,7 +186,7 @@ void Recorder::write(File& file, const AttackRecord& record, const Archive& arch
     return;
   }
   const std::uint64_t id = (file.serials.at(record.alert_number) % kSerialsInId * kActorsInId) + archive.actor;
-  Json entry = entry_for(record, id, archive, now);
+  Json entry = entry_for(record, id, file.next_version + file.chronicle.hold(), archive, now);
   const std::optional<Prefix>& tracked = file.chronicle.tracked();
   if (!record.victim && tracked && is_one_address(*tracked) && (record.alert.proof() || !file.convicted.empty())) {
     entry[kProvedVictim] = tracked->address().to_string();

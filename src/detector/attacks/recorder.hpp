@@ -1,6 +1,8 @@
 // Keeps a chronicle of each subject that is attacked, and writes their records into the history. It has no clock.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -35,8 +37,9 @@ struct Archive {
 /// For one thread, but for described().
 class Recorder {
  public:
-  /// An alert has started, changed or ended. `tracked` is empty for a sum, or while the prefix is not known.
-  void flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now);
+  /// An alert has started, changed or ended. `tracked` is empty for a sum, or while the prefix is not known. False if
+  /// there is no room for a flood of its size.
+  bool flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now);
   void set_terms(const WholeSubject& subject, const std::optional<Prefix>& tracked, const Terms& terms);
   void count(const WholeSubject& subject, const Span& sum);
   /// The bans of this prefix are to be noted among the attack's actions.
@@ -63,6 +66,8 @@ class Recorder {
     Time due;
     /// When all that had changed was last written.
     Time written;
+    /// If this actor dies, its entries may lack the traffic until then.
+    Time next_version;
     /// By the numbers of the records.
     std::map<std::uint64_t, std::uint64_t> serials;
     std::set<Prefix> convicted;
@@ -78,7 +83,7 @@ class Recorder {
   static void add_actions(Json& entry, const File& file, const AttackRecord& record, const Archive& archive, Time now);
   void remember(const AttackRecord& record);
 
-  std::map<WholeSubject, File> files_;
+  absl::node_hash_map<WholeSubject, File> files_;
   std::set<std::pair<Time, WholeSubject>> due_;
 
   mutable std::mutex mutex_;

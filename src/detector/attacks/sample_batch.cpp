@@ -32,7 +32,7 @@ std::uint32_t age_of(Time time, Time until) {
   return static_cast<std::uint32_t>((until - std::clamp(time, until - kLongestAge, until)) / microseconds(1));
 }
 
-/// A batch is this, and then each piece with its shares and its samples.
+/// A batch is this, its heirs, and then each piece with its shares and its samples.
 struct PackedBatch {
   std::uint16_t version = kBatchVersion;
   std::uint16_t ingress = 0;
@@ -42,6 +42,7 @@ struct PackedBatch {
   std::uint64_t number = 0;
   std::uint32_t error_us = 0;
   std::uint32_t pieces = 0;
+  std::uint64_t heirs = 0;
 };
 
 struct PackedPiece {
@@ -313,8 +314,10 @@ BatchWriter::BatchWriter(const BatchHead& head, const CommonTime& common)
                            .until_us = until.time_us,
                            .run = head.run,
                            .number = head.number,
-                           .error_us = age_of(head.until - common.error, head.until)};
+                           .error_us = age_of(head.until - common.error, head.until),
+                           .heirs = head.heirs.size()};
   append_packed(bytes_, std::span(&packed, 1));
+  append_packed(bytes_, std::span(head.heirs));
 }
 
 void BatchWriter::add(const SamplePiece& piece, std::span<const Sample> samples, const Quota& quota) {
@@ -359,6 +362,9 @@ std::vector<Batch> read_batches(std::string_view bytes, const CommonTime& common
     const std::optional<Time> until = Moment{head.era, head.until_us}.local(common);
     Batch batch{{head.ingress, head.run, head.number, until.value_or(Time{})},
                 microseconds(head.error_us) + common.error};
+    while (batch.heirs.size() < head.heirs) {
+      batch.heirs.push_back(take_packed<std::uint16_t>(bytes));
+    }
     for (std::uint32_t i = 0; i < head.pieces; ++i) {
       batch.pieces.push_back(take_piece(bytes, batch));
     }

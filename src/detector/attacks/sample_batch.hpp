@@ -55,6 +55,8 @@ struct BatchHead {
   std::uint64_t number = 0;
   /// It has every tick that ended by then.
   Time until;
+  /// The declared owners of the routers that it counts in their place. It may pass those on at any moment.
+  std::vector<std::uint16_t> heirs;
 };
 
 /// Its times are on the reader's clock, give or take `error`.

@@ -52,15 +52,17 @@ void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<cons
   }
   next_tidy_ = now + kLongestTurn;
   const Time present = deadline_ + kPatience;
-  std::erase_if(flows_, [&](const auto& it) { return it.second.used < present - kFlowLasts && !has_record(it.first); });
+  absl::erase_if(flows_,
+                 [&](const auto& it) { return it.second.used < present - kFlowLasts && !has_record(it.first); });
   for (Flow& flow : std::views::values(flows_)) {
     std::erase_if(flow.unread[kProof], [&](const auto& it) { return it->arrived < present - kPieceLasts; });
-    for (auto& unread = flow.unread[kRecord]; !unread.empty() && unread.front()->arrived < present - kFlowLasts;
-         unread.pop_front()) {
-      const Delivery& dropped = *unread.front();
-      Stream& stream = flow.streams[dropped.piece.traffic.ingress];
-      stream.dropped = {stream.dropped ? stream.dropped->first : dropped.lost_from, dropped.until};
+    auto& unread = flow.unread[kRecord];
+    const auto kept = std::ranges::lower_bound(unread, present - kFlowLasts, {}, &Delivery::arrived);
+    for (const auto& dropped : std::span(unread.begin(), kept)) {
+      Stream& stream = flow.streams[dropped->piece.traffic.ingress];
+      stream.dropped = {stream.dropped ? stream.dropped->first : dropped->lost_from, dropped->until};
     }
+    unread.erase(unread.begin(), kept);
   }
 }
 
@@ -93,10 +95,10 @@ void SampleFeed::take(Batch batch, Time now) {
     const Time lost_from = stream.breaks == ingress.breaks || stream.until == Time{} ? piece.from : stream.until;
     // A new run does not know what this actor had of the last.
     piece.unseen.first = std::max(piece.unseen.first, stream.until_break);
-    stream.until = batch.until;
+    const bool is_first = std::exchange(stream.until, batch.until) == Time{};
     stream.breaks = piece.is_last ? 0 : ingress.breaks;
-    const auto delivery =
-        std::make_shared<const Delivery>(Delivery{std::move(piece), batch.error, now, lost_from, batch.until});
+    const auto delivery = std::make_shared<const Delivery>(
+        Delivery{std::move(piece), batch.error, now, lost_from, batch.until, is_first});
     for (auto& unread : flow.unread) {
       unread.push_back(delivery);
     }
@@ -133,6 +135,9 @@ void SampleFeed::give(const Alert& alert, Chronicle& chronicle, Time now) {
   for (const auto& delivery : std::exchange(flow.unread[kRecord], {})) {
     chronicle.miss(delivery->piece.traffic.ingress, delivery->lost_from, delivery->piece.from);
     chronicle.miss(delivery->piece.traffic.ingress, delivery->piece.unseen.first, delivery->piece.unseen.second);
+    if (delivery->is_first) {
+      chronicle.begin_samples(delivery->piece.from);
+    }
     chronicle.hear(delivery->piece.traffic, delivery->piece.from);
   }
   flow.recorded_since = chronicle.opened();

@@ -1,10 +1,11 @@
 // An actor's end of the samples' way from the ingresses. It has no I/O and no clock.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -79,13 +80,15 @@ class SampleFeed {
     /// The traffic from then until the piece's start is lost.
     Time lost_from;
     Time until;
+    /// This actor has had no earlier piece of its stream.
+    bool is_first = false;
   };
   enum Reader : std::uint8_t { kProof, kRecord };
   struct Flow {
     /// By ingress.
     std::vector<Stream> streams;
     /// By reader.
-    std::array<std::deque<std::shared_ptr<const Delivery>>, 2> unread;
+    std::array<std::vector<std::shared_ptr<const Delivery>>, 2> unread;
     Time used;
     /// When the first alert of its records was raised.
     Time recorded_since = Time::max();
@@ -99,7 +102,7 @@ class SampleFeed {
   void wish_for_the_missing(const Alert& alert, Flow& flow, Time now);
 
   std::vector<Ingress> ingresses_;
-  std::map<WholeSubject, Flow> flows_;
+  absl::flat_hash_map<WholeSubject, Flow> flows_;
   std::map<std::uint16_t, std::vector<SampleInterest>> wishes_;
   Time followed_;
   Time next_tidy_;

@@ -89,7 +89,12 @@ void SamplePusher::run() {
       sender_.flag(interest, is_up, Clock::now());
     }
     if (Clock::now() >= sender_.due()) {
-      sender_.cut({sampler_(), configuration.get(), host_.common_time(), host_.ingresses().size()}, Clock::now());
+      sender_.cut({.sampler = sampler_(),
+                   .configuration = configuration.get(),
+                   .common = host_.common_time(),
+                   .ingresses = host_.ingresses().size(),
+                   .heirs = host_.heirs()},
+                  Clock::now());
     }
     sender_.forget(actors, Clock::now());
     for (const std::uint16_t actor : sender_.has_parcels() ? actors : std::vector<std::uint16_t>()) {

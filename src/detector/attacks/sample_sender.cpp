@@ -153,7 +153,9 @@ SampleSender::Stream* SampleSender::open(const SampleInterest& interest, Time no
   Stream& stream = place->second;
   if (is_new) {
     const auto earlier = sent_until_.extract(interest.subject);
-    stream.sent_until = std::max(earlier ? earlier.mapped() : Time{}, now - kLongestPast);
+    // This run does not speak for the time before it, so an actor that heard the last one knows what it lacks.
+    stream.sent_until =
+        std::max({earlier ? earlier.mapped() : Time{}, now - kLongestPast, interest.since < began_ ? Time{} : began_});
     due_ = std::min(due_, std::max(now + kFirstBatch, last_cut_ + least_interval_));
     early_until_ = now + kEarlyBatchesLast;
   }
@@ -195,6 +197,18 @@ void SampleSender::cut(const Source& source, Time now) {
   }
 }
 
+std::optional<std::pair<Time, Time>> SampleSender::unseen_of(const Stream& stream, const PacketSampler::Range& kept,
+                                                             std::span<const Sample> samples) const {
+  const auto lost = kept.loss_noted > stream.sent_until ? std::optional(kept.lost) : std::nullopt;
+  // What an earlier run sampled of a flood may never have left.
+  const Time seen_after = std::max(kept.after, stream.interest.since < began_ ? began_ : Time{});
+  const auto is_thin = [seen_after](const Sample& it) { return it.time <= seen_after; };
+  if (seen_after <= stream.sent_until || std::ranges::count_if(samples, is_thin) >= kThinSamplesOfFlood) {
+    return lost;
+  }
+  return std::pair(stream.sent_until, lost ? std::max(seen_after, lost->second) : seen_after);
+}
+
 std::string SampleSender::pack(const Source& source, Time now) {
   Sorter sorter(*source.configuration);
   std::vector<std::pair<Stream*, std::vector<Sample>>> sorted;
@@ -215,7 +229,7 @@ std::string SampleSender::pack(const Source& source, Time now) {
   };
   const PacketSampler::Range kept =
       source.sampler != nullptr ? source.sampler->visit(earliest, collect) : PacketSampler::Range{Time{}, now};
-  BatchWriter batch({ingress_, run_, ++batches_, kept.until}, source.common);
+  BatchWriter batch({ingress_, run_, ++batches_, kept.until, source.heirs}, source.common);
   for (auto& [stream, samples] : sorted) {
     const WholeSubject subject = stream->interest.subject;
     BatchWriter::Quota quota = quota_for(stream->interest, sorted.size(), source);
@@ -228,14 +242,13 @@ std::string SampleSender::pack(const Source& source, Time now) {
                 {kSliceOfPast, quota.samples, kQuotasForPast * quota.shares, 0, from});
     }
     const bool is_last = !stream->is_flagged && now >= stream->lasts_until;
-    // What an earlier run sampled of a flood may never have left.
-    const Time seen_after = std::max(kept.after, stream->interest.since < began_ ? began_ : Time{});
-    const auto is_thin = [seen_after](const Sample& it) { return it.time <= seen_after; };
-    const bool is_unseen =
-        seen_after > stream->sent_until && std::ranges::count_if(samples, is_thin) < kThinSamplesOfFlood;
-    const auto unseen = is_unseen ? std::pair(stream->sent_until, seen_after) : std::pair(now, now);
-    if (std::exchange(stream->must_show, false) || is_last || is_unseen || past != samples.begin()) {
-      batch.add({subject, from, is_last, {.stride = stride, .has_gap = kept.after > from}, unseen},
+    const auto unseen = unseen_of(*stream, kept, samples);
+    if (std::exchange(stream->must_show, false) || is_last || unseen || past != samples.begin()) {
+      batch.add({subject,
+                 from,
+                 is_last,
+                 {.stride = stride, .has_gap = kept.after > from},
+                 unseen.value_or(std::pair(now, now))},
                 {samples.begin(), past}, quota);
     }
     stream->has_begun = true;

@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "detector/attacks/sample_batch.hpp"
 #include "detector/config/configuration.hpp"
@@ -37,6 +38,8 @@ class SampleSender {
     /// packets give each share to within a few hundredths.
     std::size_t samples = 1024;
     std::size_t shares = 1024;
+    /// As in BatchHead.
+    std::vector<std::uint16_t> heirs;
   };
   [[nodiscard]] Time due() const { return due_; }
   /// Makes the next batch. Call it when that is due.
@@ -71,6 +74,9 @@ class SampleSender {
 
   /// Null if there are too many.
   Stream* open(const SampleInterest& interest, Time now);
+  /// As SamplePiece::unseen, given the stream's new samples.
+  [[nodiscard]] std::optional<std::pair<Time, Time>> unseen_of(const Stream& stream, const PacketSampler::Range& kept,
+                                                               std::span<const Sample> samples) const;
   std::string pack(const Source& source, Time now);
 
   std::uint16_t ingress_;

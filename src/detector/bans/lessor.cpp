@@ -60,6 +60,9 @@ void Lessor::doubt_floods(Time now) {
 bool Lessor::take(Sightings sightings, Time now) {
   const std::size_t before = drafts_.size();
   heard_ = sightings.heard ? std::move(sightings.heard) : heard_;
+  for (const Succession succession : sightings.successions) {
+    successions_.renew(succession);
+  }
   for (Verdict& verdict : sightings.verdicts) {
     enter(std::make_shared<const Verdict>(std::move(verdict)), now);
   }

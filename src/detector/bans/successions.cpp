@@ -6,7 +6,7 @@
 namespace tallycast::detector {
 namespace {
 
-/// A move takes seconds once the heir has the router's datagrams, but an operator may still have to point it there.
+/// A move takes seconds once the heir has the router's datagrams. Until then the giver renews it during each flood.
 constexpr Duration kLongestSuccession = std::chrono::minutes(10);
 
 }  // namespace
@@ -15,7 +15,7 @@ void Successions::configure(const RouterPlaces& places) {
   for (const auto& [sender, place] : places) {
     const auto before = places_.find(sender);
     if (before != places_.end() && before->second.owner != place.owner) {
-      due_[{before->second.owner, place.owner}].since.reset();
+      renew({before->second.owner, place.owner});
     }
   }
   places_ = places;

@@ -7,24 +7,19 @@
 #include <utility>
 #include <vector>
 
-#include "detector/alerts/alert.hpp"
 #include "detector/policy/config.hpp"
+#include "detector/proof/verdict.hpp"
 
 namespace tallycast::detector {
-
-/// The giver is then heard without the router's floods, so only the heir can show that one has ended.
-struct Succession {
-  std::uint16_t giver = 0;
-  std::uint16_t heir = 0;
-  friend auto operator<=>(const Succession&, const Succession&) = default;
-};
 
 /// A router passes to a new owner once that is heard, and back from its standby once its owner is heard again.
 class Successions {
  public:
   void configure(const RouterPlaces& places);
+  /// Begins it, or makes it last as long again.
+  void renew(Succession succession) { due_[succession].since.reset(); }
   /// Each with the time at which its heir was last heard. A flood that the giver saw after that has not passed.
-  /// One ends when its heir has been heard for so long that the router must have passed.
+  /// One ends when its heir has been heard for so long, with no renewal, that the router must have passed.
   std::vector<std::pair<Succession, Time>> under_way(const Heard& heard);
 
  private:

@@ -205,6 +205,7 @@ class InterfaceSource final : public Source {
       tally.count(packet);
     } else {
       tally.estimate(dating, packet, frame.picked_from);
+      tally.sampler().note_loss(dating.from == Time{} ? now : dating.from, now);
       ++tally.counters().dropped;
     }
     return frame.merger ? 0 : outer_bytes;
@@ -237,7 +238,11 @@ class InterfaceSource final : public Source {
     begin_ = now > begin_holds_until_ ? Duration::min() : begin;
     if (counts_drops) {
       next_drops_ = now + kDropsInterval;
-      (is_backlog ? tally.counters().skipped : tally.counters().dropped) += tap.new_drops();
+      const std::uint64_t drops = tap.new_drops();
+      (is_backlog ? tally.counters().skipped : tally.counters().dropped) += drops;
+      if (drops != 0 && !is_backlog) {
+        tally.sampler().note_loss(now - kDropsInterval, now);
+      }
     }
     if (const std::uint64_t lost = port_losses_.exchange(0); lost != 0 && !is_backlog) {
       tally.counters().dropped += lost;

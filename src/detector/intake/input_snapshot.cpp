@@ -27,6 +27,17 @@ bool InputSnapshot::is_blind(Time now) const {
          std::ranges::any_of(troubles, [](const InputTrouble& it) { return it.blinds && !it.cause.empty(); });
 }
 
+std::vector<std::uint16_t> InputSnapshot::heirs(std::uint16_t self) const {
+  std::vector<std::uint16_t> owners;
+  for (std::size_t nth = 0; nth < gates.size(); ++nth) {
+    const std::uint16_t owner = routers->all().at(nth).owner;
+    if (owner != self && gates[nth].is_counted_here() && std::ranges::count(owners, owner) == 0) {
+      owners.push_back(owner);
+    }
+  }
+  return owners;
+}
+
 void InputSnapshot::report(NodeStatus& status, Time now) const {
   for (const auto& [cause, sentence, blinds] : troubles) {
     const auto unseen = cause == kLongerHold ? std::optional(Counts{}) : std::nullopt;

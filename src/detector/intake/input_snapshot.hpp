@@ -18,6 +18,8 @@ struct InputSnapshot {
   void report(NodeStatus& status, Time now) const;
   /// Whether a flood could pass unseen now.
   [[nodiscard]] bool is_blind(Time now) const;
+  /// The declared owners of the routers that this replica counts in their place.
+  [[nodiscard]] std::vector<std::uint16_t> heirs(std::uint16_t self) const;
   [[nodiscard]] bool is_overdue(Time now) const;
 
   Time taken;

@@ -18,6 +18,8 @@ constexpr std::size_t kSamplesPerStride = 512;
 /// Exporters send in batches what is sparse already, so they may save up this many samples between two.
 constexpr std::size_t kMostSaved = 8192;
 constexpr std::size_t kMostStaged = 2 * kMostSaved;
+/// Losses are one spell unless they are further apart than the visits of a reader.
+constexpr Duration kLossesApart = std::chrono::seconds(1);
 constexpr unsigned kMoreFragments = 0x2000;
 constexpr unsigned kHops = 1;
 
@@ -127,6 +129,11 @@ void PacketSampler::end_tick(Time began, Time ended) {
     staged_.clear();
     dated_ = 0;
     range_.until = ended;
+    if (const auto [from, until] = std::exchange(lost_, kNothingLost); from <= until) {
+      const bool goes_on = range_.loss_noted != Time{} && ended < range_.loss_noted + kLossesApart;
+      range_.lost = {goes_on ? std::min(range_.lost.first, from) : from, std::max(range_.lost.second, until)};
+      range_.loss_noted = ended;
+    }
     for (; kept_.size() > kKept; kept_.pop_front()) {
       range_.after = kept_.front().time;
       keep_longer(kept_.front());
@@ -136,7 +143,8 @@ void PacketSampler::end_tick(Time began, Time ended) {
 
 PacketSampler::Range PacketSampler::visit(Time after, const std::function<void(const Sample&)>& visitor) const {
   const std::scoped_lock lock(mutex_);
-  const Range range{range_.after, range_.until, behind_};
+  Range range = range_;
+  range.behind = behind_;
   for (const std::deque<Sample>* const samples : {&kept_, &older_}) {
     for (auto sample = samples->rbegin(); sample != samples->rend() && sample->time > after; ++sample) {
       visitor(*sample);

@@ -2,6 +2,7 @@
 // after it has been flagged.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
@@ -11,6 +12,7 @@
 #include <functional>
 #include <mutex>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "detector/packets/packet.hpp"
@@ -66,6 +68,8 @@ class PacketSampler {
     backdated_ = since;
     passed_by_ = until;
   }
+  /// Some packets that passed between these times were not offered, or stand for none.
+  void note_loss(Time from, Time until) { lost_ = {std::min(lost_.first, from), std::max(lost_.second, until)}; }
   /// A tick is one turn of reading the sources, here from `began` to `ended`.
   void end_tick(Time began, Time ended);
 
@@ -76,11 +80,16 @@ class PacketSampler {
     Time until;
     /// A later tick has ended, but found a reader in its way.
     bool behind = false;
+    /// The latest spell of losses, and the end of the last tick that had one.
+    std::pair<Time, Time> lost;
+    Time loss_noted;
   };
   /// Visits the samples of the ticks that ended after `after`, newest first. Any thread may call it.
   Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
 
  private:
+  static constexpr std::pair kNothingLost{Time::max(), Time::min()};
+
   Sample* offer_flow(const Packet& packet, std::uint32_t rate);
   /// It had one chance in `stride`.
   Sample* take(const Packet& packet, std::uint32_t rate, std::uint64_t stride);
@@ -97,6 +106,8 @@ class PacketSampler {
   Time stride_chosen_;
   Time backdated_ = Time::max();
   Time passed_by_ = Time::max();
+  /// Since the last tick that was kept.
+  std::pair<Time, Time> lost_ = kNothingLost;
   /// Its capacity is fixed, so that the packet path allocates nothing.
   std::vector<Sample> staged_;
   /// How many of those are of ticks that have ended. The `time` of the others is when they had passed.

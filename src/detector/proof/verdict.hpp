@@ -4,6 +4,7 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -57,11 +58,21 @@ struct Verdict {
   bool is_only_alert = false;
 };
 
+/// An ingress may be passing a router on. It is then heard without the router's floods, so only the heir can show that
+/// one has ended.
+struct Succession {
+  std::uint16_t giver = 0;
+  std::uint16_t heir = 0;
+  friend auto operator<=>(const Succession&, const Succession&) = default;
+};
+
 /// What an actor has learnt since it last said so.
 struct Sightings {
   std::vector<Verdict> verdicts;
   /// These and the earlier verdicts have all floods of that time.
   std::optional<Heard> heard;
+  /// As their givers have just stated them.
+  std::set<Succession> successions;
 };
 
 /// What the meters say of a host: its proof if it has one, and a reading if it has been over its limit since. `sums`

@@ -102,6 +102,66 @@ TEST_F(Records, AnIngressThatRestartsBeforeItsSamplesHaveLeftIsNamedAsMissing) {
   EXPECT_EQ(listed().at(kHost).value("missing_ingresses", Json()), Json({{{"replica", 1}, {"name", nullptr}}}));
 }
 
+TEST_F(Records, AnIngressThatLosesPacketsIsNamedAsMissingOnlyForThatTime) {
+  scene.flows = {{7, 7, 8000, 0s, 2s}, {8, 8, 8000, 4s, 6s}, {9, 9, 8000, 8s, 9s}};
+  scene.loses = {4500ms, 5s};
+  run(10ms, 12s);
+  EXPECT_FALSE(listed().at(kHost).contains(kMissing));
+  EXPECT_TRUE(listed().at("192.0.2.8").contains(kMissing));
+  EXPECT_FALSE(listed().at("192.0.2.9").contains(kMissing));
+}
+
+TEST_F(Records, WhatADeadActorHadYetToWriteDoesNotSplitAnAttack) {
+  scene.policy.hold = 200ms;
+  scene.flows = {{7, 7, 5000, 0s, 9s}};
+  scene.run(10ms, 4900ms);
+  std::vector<Json> entries;
+  for (const std::string& text : history.newest(AttackSearch(100))) {
+    Json& entry = entries.emplace_back(Json::parse(text));
+    interrupt(entry, wall_time_in(entry.at("updated")));
+    // The next run gets the samples that the ingress had yet to deliver.
+    Json rest = Json::parse(text);
+    rest["started"] = to_utc(WallTime(floor<std::chrono::milliseconds>((kZero + 4900ms).time_since_epoch())));
+    entries.push_back(rest);
+  }
+  EXPECT_EQ(std::ranges::count(merge_attacks(entries), false, &MergedAttack::is_explained), 1);
+}
+
+TEST_F(Records, SumsWhoseTimesWereRoundedOutwardGiveNoPeakOverTheTrueRate) {
+  Alert alert{.id = 1, .key = Key{0}, .limit = scene.policy.limit, .started = kZero};
+  scene.books.recorder.flag(alert, {}, {.allowance = {alert.limit, 1s}}, kZero);
+  for (Time from = kZero; from < kZero + 5s; from += 200ms) {
+    scene.books.recorder.count(alert.subject(), {from, from + 220ms, SampledLoad::exactly(18'000, 0)});
+  }
+  scene.books.turn(scene.table, kZero + 5s);
+  EXPECT_THAT(peak_of(listed().at("")), testing::AllOf(testing::Ge(81'000), testing::Le(90'000)));
+}
+
+TEST(SampleSender, ANewRunLeavesTheTimeSinceTheLastOneMissing) {
+  Books books;
+  const Configuration configuration;
+  const PrefixTable table{PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
+  Alert alert{.id = 1, .key = Key{0}, .limit = {.packets_per_s = 1000}, .started = kZero};
+  const auto hear_run = [&](std::uint64_t run, Time began, Time now) {
+    books.follow(std::array<std::uint16_t, 1>{0}, {}, now);
+    books.recorder.flag(alert, {}, {.allowance = {alert.limit, 1s}}, now);
+    SampleSender sender(0, run, began);
+    sender.flag(SampleInterest::of(alert, 0), true, now);
+    sender.cut({nullptr, &configuration, kExactTime}, now);
+    books.feed.take(read_batches(sender.parcel_for(0).bytes, kExactTime).at(0), now);
+    books.turn(table, now);
+  };
+  // The first alert ends while its ingress is down.
+  alert.last_over = kZero + 3s;
+  alert.ended = kZero + 4s;
+  hear_run(1, kZero - 1min, kZero + 3s);
+  alert = {.id = 2, .key = Key{0}, .limit = alert.limit, .started = kZero + 6100ms};
+  hear_run(2, kZero + 6s, kZero + 6200ms);
+  EXPECT_THAT(books.listed(),
+              testing::AllOf(testing::SizeIs(2),
+                             testing::Each(testing::Truly([](const Json& it) { return it.contains(kMissing); }))));
+}
+
 TEST_F(Records, AFloodInOneFlowRecordHasThatFlowsTimesAndPort) {
   scene.flow_records = {{13s, flow_record(50'000, 0s, 10s, 3s)}};
   run(13s, 15s);
@@ -406,6 +466,26 @@ double sampled_peak(unsigned seed, std::uint32_t sampling, std::vector<Flow> flo
   scene.run(scene.flows.front().begin + 50ms, scene.flows.back().end + 1s);
   scene.finish(scene.flows.back().end);
   return peak_of(scene.books.listed().at(0));
+}
+
+TEST(Recorder, ACarpetThatItCannotKeepUpWithLeavesRoomForLargerFloods) {
+  Recorder recorder;
+  std::uint32_t keys = 0;
+  const auto is_recorded = [&](double times_limit) {
+    const Rate limit{.packets_per_s = 100};
+    Alert alert{.id = ++keys, .key = Key{keys}, .limit = limit, .started = kZero};
+    alert.peak = limit * times_limit;
+    recorder.flag(alert, {}, {}, kZero);
+    return recorder.follows(alert.subject());
+  };
+  for (const double times_limit : {2, 10, 100}) {
+    std::size_t recorded = 0;
+    for (std::size_t flood = 0; flood < 2 * kAttacksKept; ++flood) {
+      recorded += is_recorded(times_limit) ? 1 : 0;
+    }
+    EXPECT_GE(recorded, times_limit == 2 ? kAttacksKept : 1000);
+    EXPECT_FALSE(is_recorded(times_limit));
+  }
 }
 
 TEST(SampledPeaks, AreThoseOfThePulsesHoweverLongTheseGoOn) {

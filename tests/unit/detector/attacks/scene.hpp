@@ -165,6 +165,8 @@ class Scene {
   Duration round_trip = 2ms;
   /// How long a batch waits for the actor.
   Duration lateness{};
+  /// The ingresses lose some packets between these times.
+  std::pair<Duration, Duration> loses;
   /// The actor does not look between these times.
   std::pair<Duration, Duration> pause;
   Duration window = 20ms;
@@ -248,6 +250,9 @@ class Scene {
   void tick(PacketSampler& sampler, Time now) {
     const bool sends = (now - kZero) % batch == Duration::zero();
     sampler.backdate(now - batch - hold);
+    if (now >= kZero + loses.first && now < kZero + loses.second) {
+      sampler.note_loss(now - kTick, now);
+    }
     for (Flow& flow : flows) {
       const Duration overlap = std::min(flow.end, now - kZero) - std::max(flow.begin, now - kZero - batch);
       if (!sends || overlap <= Duration::zero()) {

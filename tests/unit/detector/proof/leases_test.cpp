@@ -150,6 +150,23 @@ TEST_F(Leased, ABanWaitsForTheNewOwnerOfItsFloodsRouter) {
   expect_end_after(5s, 0);
 }
 
+TEST_F(Leased, ABanWaitsForTheHeirThatItsIngressNamesThoughNoActorSawTheMoveBegin) {
+  set_linger(5s);
+  chosen = {0};
+  lasting = {{.victim = victim(7), .ingress = 1}};
+  for (int minute = 0; minute < 11; ++minute) {
+    at(0).take({.successions = {{1, 2}}}, clock(0));
+    run(60s);
+  }
+  lasting.clear();
+  unheard = {2};
+  run(60s);
+  EXPECT_THAT(announced(0), SizeIs(1));
+  unheard.clear();
+  run(20s);
+  EXPECT_THAT(announced(0), IsEmpty());
+}
+
 TEST_F(Leased, ABanWaitsForAnOwnerThatTakesItsRouterBackAndNotForOneThatIsAway) {
   Routers declared;
   declared.add({.name = "edge", .senders = {Sender{}}, .owner = 2, .standby = 1});

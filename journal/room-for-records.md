@@ -1,0 +1,24 @@
+# Room for records
+
+## The problem
+
+An actor's one thread studies and records every attack. A carpet that moves can begin attacks faster than they are finished, and the backlog then grew without bound (bug 16203). The history keeps only the last 10,000 records, so most of that work was for records that had already given way.
+
+## Options
+
+Only the last was built.
+
+| option | judgment |
+| --- | --- |
+| A faster recorder | It moves the rate at which the backlog grows. The hashed tables do that much. |
+| One fixed bound | A carpet of the smallest floods would keep the largest from being recorded. |
+| A bound, at which the smallest flood gives way | It needs the chronicles in order of size, and a way to close a record whose flood goes on. |
+| A bound that grows with the size of the newcomer | Chosen. It needs no state, and never drops a record that has begun. |
+
+Any flood gets a chronicle while there are under 10,000. Each doubling of its multiple of the limit allows 1,024 more, up to 30,480 for a million times the limit. So a carpet always leaves room for a flood of twice its size. A flood that was refused is offered again at each look, since it may have grown. Bans do not depend on the recorder.
+
+## What it cost
+
+An attack that begins and ends while the recorder is full has no record. `status` counts those. The history still drops its oldest records first, whatever their size, so a carpet pushes a large flood's record out of it.
+
+Under the carpet of bug 16203 the actor levels off at about 690 MiB. That figure includes the ingresses' samples of the last 20 s, which grow with the rate of new floods, and not with time.
