@@ -17,6 +17,8 @@ Only the last was built.
 
 Any flood gets a chronicle while there are under 10,000. Each doubling of its multiple of the limit allows 1,024 more, up to 30,480 for a million times the limit. So a carpet always leaves room for a flood of twice its size. A flood that was refused is offered again at each look, since it may have grown. Bans do not depend on the recorder.
 
+With that bound alone, three floods of 100 times the limit were banned within 1.4 s under the carpet of bug 16203. But each waited in one queue with 11,000 small ones. The first record was listed 40 s late, and the second had 5.3 s of its flood's 8. So each doubling now has its own queue, and the queues take turns.
+
 ## What it cost
 
 An attack that begins and ends while the recorder is full has no record. `status` counts those. The history still drops its oldest records first, whatever their size, so a carpet pushes a large flood's record out of it.

@@ -23,8 +23,13 @@ While a router may be passing from one ingress to another, each actor adds the h
 A first form passed once by luck. The finder showed that a flood's closing verdict undid it, that 15 s were too few for a router that is pointed by hand, and that a router may be renamed as it moves.
 
 Two other ways were weighed and not built. If the giver called itself blind while its heir is, two replicas that swap routers could keep each other blind. If the actors counted the giver as unheard, an owner that is stopped twice in a row would prolong every ban of its standby.
-An actor that starts during the move does not know of it, and relies on the others' leases. The ban can still lapse if no actor has run throughout, or if the router reaches its heir over ten minutes after the `apply`.
+
+That left two ways for the ban to lapse: all actors restarted during the move, or the router reached its heir over ten minutes after the `apply`. The giver knows in both cases, since it counts a router that is declared elsewhere. It now names such owners in each batch of samples, and that begins or renews the succession at every actor.
+
+A rule with no memory was weighed too: every replica with a listener would carry every flood that came through a router. It would delete `Successions`. But one silent router anywhere would then hold all such bans for ten minutes, which is bug 15008 made far wider.
+
+One way remains. The `apply`, the move and the heir's death must all come after the last proof that any actor took, while no actor runs. The stored lease then names only the giver. A lease would have to name its routers, which bug 15008 needs too. This was not tried on real processes.
 
 ## Test
 
-`Leased.ABanWaitsForTheNewOwnerOfItsFloodsRouter` and `ABanWaitsForAnOwnerThatTakesItsRouterBackAndNotForOneThatIsAway`. The finder's script on real processes passed with the fix, and was then deleted.
+`Leased.ABanWaitsForTheNewOwnerOfItsFloodsRouter` and `ABanWaitsForAnOwnerThatTakesItsRouterBackAndNotForOneThatIsAway`. The finder's script on real processes passed with the fix, and was then deleted. `Leased.ABanWaitsForTheHeirThatItsIngressNamesThoughNoActorSawTheMoveBegin` has a move of eleven minutes, and `tests/cluster/test_heirs.py` restarts the only actor during one.

@@ -30,9 +30,8 @@ constexpr Duration kBetweenVersions = std::chrono::seconds(1);
 constexpr std::size_t kFilesInTurn = 64;
 constexpr int kMostSlowing = 20;
 /// Any flood gets a chronicle while there are fewer than the history keeps. Each doubling of its multiple of the limit,
-/// up to the second figure, allows so many more. So a carpet leaves room for every flood that is larger than its own.
-constexpr double kFilesForDoubling = 1024;
-constexpr double kLargestFlood = 1 << 20U;
+/// up to kSizes, allows so many more. So a carpet leaves room for every flood of twice its own size.
+constexpr std::size_t kFilesForDoubling = 1024;
 /// The packets that are kept for all attacks together, and the least and most for one.
 constexpr std::size_t kPacketsForAll = 131'072;
 constexpr std::size_t kFewestKept = 128;
@@ -92,14 +91,16 @@ Json entry_for(const AttackRecord& record, std::uint64_t id, Time resumes_by, co
 bool Recorder::flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now) {
   const WholeSubject subject = alert.subject();
   const auto known = files_.find(subject);
-  const double doublings = std::log2(std::clamp(share_of(alert.peak, alert.limit), 1.0, kLargestFlood));
-  if (known == files_.end() && static_cast<double>(files_.size()) >= kAttacksKept + (kFilesForDoubling * doublings)) {
+  const auto size = static_cast<std::size_t>(
+      std::clamp(std::log2(std::max(1.0, share_of(alert.peak, alert.limit))), 0.0, kSizes - 1.0));
+  if (known == files_.end() && files_.size() >= kAttacksKept + (kFilesForDoubling * size)) {
     return false;
   }
   const bool is_new = known == files_.end() || alert.id != known->second.chronicle.latest_alert().id;
   File& file = (known != files_.end() ? known : files_.emplace(subject, File{{tracked, terms, alert}}).first)->second;
   file.chronicle.flag(alert);
-  if (is_new) {
+  if (is_new || size > file.size) {
+    due_.at(std::exchange(file.size, std::max(file.size, size))).erase({file.due, subject});
     schedule(subject, file, now);
   }
   return true;
@@ -127,22 +128,35 @@ void Recorder::convict(const WholeSubject& subject, const Prefix& prefix) {
 }
 
 void Recorder::schedule(const WholeSubject& subject, File& file, Time due) {
-  due_.erase({std::exchange(file.due, due), subject});
-  due_.emplace(due, subject);
+  due_.at(file.size).erase({std::exchange(file.due, due), subject});
+  due_.at(file.size).emplace(due, subject);
 }
 
-std::optional<Time> Recorder::due() const { return due_.empty() ? std::nullopt : std::optional(due_.begin()->first); }
+std::optional<Time> Recorder::due() const {
+  std::optional<Time> first;
+  for (const auto& line : due_) {
+    first = line.empty() ? first : std::min(first.value_or(Time::max()), line.begin()->first);
+  }
+  return first;
+}
 
 void Recorder::turn(SampleFeed& feed, const Archive& archive, Time now) {
-  for (std::size_t left = kFilesInTurn; left > 0 && !due_.empty() && due_.begin()->first <= now; --left) {
-    serve(WholeSubject(due_.begin()->second), feed, archive, now);
+  for (std::size_t served = 0; served < kFilesInTurn && due().value_or(Time::max()) <= now;) {
+    for (const auto& line : due_) {
+      if (!line.empty() && line.begin()->first <= now) {
+        serve(WholeSubject(line.begin()->second), feed, archive, now);
+        ++served;
+      }
+    }
   }
 }
 
 void Recorder::flush(SampleFeed& feed, const Archive& archive, Time now) {
-  for (const auto& [due, subject] : std::vector(due_.begin(), due_.end())) {
-    files_.at(subject).written = {};
-    serve(subject, feed, archive, now);
+  for (const auto& line : due_) {
+    for (const auto& [due, subject] : std::vector(line.begin(), line.end())) {
+      files_.at(subject).written = {};
+      serve(subject, feed, archive, now);
+    }
   }
 }
 
@@ -163,7 +177,7 @@ void Recorder::serve(const WholeSubject& subject, SampleFeed& feed, const Archiv
   }
   archive.history->put(entries);
   if (chronicle.is_over()) {
-    due_.erase({file.due, subject});
+    due_.at(file.size).erase({file.due, subject});
     files_.erase(subject);
   } else {
     schedule(subject, file, now + (is_early ? kEarlyTurnInterval : slowing * kTurnInterval));

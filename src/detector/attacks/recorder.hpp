@@ -3,6 +3,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -61,9 +62,13 @@ class Recorder {
   [[nodiscard]] Described described(const WholeSubject& subject, Time raised, Time last_over) const;
 
  private:
+  static constexpr std::size_t kSizes = 21;
+
   struct File {
     Chronicle chronicle;
     Time due;
+    /// How often its flood has doubled its limit.
+    std::size_t size = 0;
     /// When all that had changed was last written.
     Time written;
     /// If this actor dies, its entries may lack the traffic until then.
@@ -84,7 +89,8 @@ class Recorder {
   void remember(const AttackRecord& record);
 
   absl::node_hash_map<WholeSubject, File> files_;
-  std::set<std::pair<Time, WholeSubject>> due_;
+  /// By File::size. The sizes take turns, so that a carpet delays only the floods of its own.
+  std::array<std::set<std::pair<Time, WholeSubject>>, kSizes> due_;
 
   mutable std::mutex mutex_;
   /// By subject and alert id. `described_order_` has the same, oldest first.

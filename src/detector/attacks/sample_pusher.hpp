@@ -35,7 +35,7 @@ struct SampleHost {
   /// False for a replica that is known to have no input.
   std::function<bool(std::uint16_t)> may_have_input;
   /// As in BatchHead.
-  std::function<std::vector<std::uint16_t>()> heirs = [] { return std::vector<std::uint16_t>(); };
+  std::function<std::vector<std::uint16_t>()> heirs;
 
   /// The replicas that may have samples, in order.
   [[nodiscard]] std::vector<std::uint16_t> ingresses() const;

@@ -214,7 +214,8 @@ HttpPeers TrafficReplica::peers() const {
 
 SampleHost TrafficReplica::sample_host() const {
   return {peers(), [this] { return common_time_of(replica_); },
-          [this](std::uint16_t id) { return inputs_.may_have_input(id); }};
+          [this](std::uint16_t id) { return inputs_.may_have_input(id); },
+          [this] { return inputs_.snapshot()->heirs(id_); }};
 }
 
 ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {

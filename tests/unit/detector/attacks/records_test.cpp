@@ -488,6 +488,19 @@ TEST(Recorder, ACarpetThatItCannotKeepUpWithLeavesRoomForLargerFloods) {
   }
 }
 
+TEST(Recorder, ALargeFloodDoesNotWaitBehindACarpet) {
+  Books books;
+  const Rate limit{.packets_per_s = 100};
+  for (std::uint32_t key = 0; key <= 5000; ++key) {
+    Alert alert{.id = key + 1, .key = Key{key}, .limit = limit, .started = kZero};
+    alert.peak = limit * (key < 5000 ? 1.5 : 100);
+    books.recorder.flag(alert, {}, {.allowance = {limit, 1s}}, kZero);
+  }
+  books.turn(PrefixTable(PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})), kZero);
+  EXPECT_THAT(books.history.newest(AttackSearch(1000)),
+              testing::Contains(testing::HasSubstr(R"("packets_per_s":10000)")));
+}
+
 TEST(SampledPeaks, AreThoseOfThePulsesHoweverLongTheseGoOn) {
   for (const int pulses : {3, 20}) {
     std::vector<Flow> flows;
