@@ -1,5 +1,6 @@
 """A ban follows its flood's router to another replica."""
 
+import time
 from pathlib import Path
 
 import test_owners
@@ -30,5 +31,10 @@ def test_a_ban_waits_for_a_dead_heir_though_its_actor_started_during_the_move(si
     # The old owner goes on hearing the router. But no actor can tell that it did not pass it on with the flood.
     with router.playing(HOST, 0.1):
         eventually(lambda: not any(alert["active"] for alert in actor.alerts()))
+        eventually(lambda: "not heard in time" not in site.problems(0))
+        eventually(lambda: confirmed() == [True])
         heir.stop()
         eventually(lambda: confirmed() == [False])
+        for _ in range(10):
+            time.sleep(0.3)
+            assert True not in confirmed()
