@@ -9,6 +9,7 @@
 #include <sstream>
 #include <thread>
 
+#include "cli/output.hpp"
 #include "cli/running.hpp"
 #include "detector/api/counts_request.hpp"
 #include "detector/api/variables_api.hpp"
@@ -22,7 +23,6 @@ using detector::HttpAnswer;
 using detector::Json;
 namespace http_status = detector::http_status;
 
-constexpr int kUnknownOutcome = 3;
 constexpr Duration kVariablesPatience = 3 * detector::kVariablesLimit;
 
 HttpAnswer ask(const ThinOptions& options, Call call) {
@@ -35,8 +35,8 @@ Json body_of(HttpAnswer answer) { return answer.ok() ? std::move(answer.body) : 
 /// For a call that changes something.
 int exit_status_of(const HttpAnswer& answer) {
   if (answer.is_lost || answer.status == http_status::kTimedOut || answer.status == http_status::kInternal) {
-    fmt::print(stderr, "tallycast: the outcome is unknown: {}\n", answer.error());
-    return kUnknownOutcome;
+    warn("tallycast: the outcome is unknown: {}\n", answer.error());
+    return kOutcomeUnknown;
   }
   body_of(answer);
   return 0;
@@ -110,7 +110,7 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
   const int status = exit_status_of(
       client.ask(witness, {detector::kDeclarePath, query, detector::Method::kPost, "", kVariablesPatience}));
   if (status == 0) {
-    fmt::print("{:?} has {} keys. Leave the cluster file as it is.\n", options.name, options.keys);
+    tell("{:?} has {} keys. Leave the cluster file as it is.\n", options.name, options.keys);
   }
   return status;
 }
@@ -118,7 +118,7 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
 int list_variables(const ThinOptions& options) {
   const Json list = body_of(ask(options, {detector::kVariablesPath}));
   for (const Json& one : list.at("variables")) {
-    fmt::print("{} {}\n", one.at("name").get<std::string>(), one.at("keys").dump());
+    tell("{} {}\n", one.at("name").get<std::string>(), one.at("keys").dump());
   }
   return 0;
 }
@@ -141,8 +141,7 @@ int follow_variable(const ThinOptions& options) {
       print_totals(call, body_of(answer), last);
       last = answer.body;
     } else {
-      fmt::print(stderr, "{}",
-                 trouble == answer.error() ? "" : fmt::format("tallycast: waiting: {}\n", answer.error()));
+      warn("{}", trouble == answer.error() ? "" : fmt::format("tallycast: waiting: {}\n", answer.error()));
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
     trouble = answer.error();
@@ -166,12 +165,15 @@ int publish_to_variable(const ThinOptions& options) {
     call.query.emplace_back("split", "true");
   }
   const HttpAnswer answer = ask(options, call);
-  for (const Json& part : answer.body.is_object() ? answer.body.value("parts", Json::array()) : Json::array()) {
-    for (const Json& item : part.at("items")) {
-      fmt::print("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());
+  const int listed = after_commit([&] {
+    for (const Json& part : answer.body.is_object() ? answer.body.value("parts", Json::array()) : Json::array()) {
+      for (const Json& item : part.at("items")) {
+        tell("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());
+      }
     }
-  }
-  return exit_status_of(answer);
+    return 0;
+  });
+  return std::max(listed, exit_status_of(answer));
 }
 
 }  // namespace tallycast::cli

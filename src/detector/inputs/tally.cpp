@@ -1,6 +1,7 @@
 #include "detector/inputs/tally.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace tallycast::detector {
@@ -9,7 +10,7 @@ namespace {
 /// Counts with no time are in no rate. Until an add has carried that mark, the replica wakes to date them.
 Adder& untimed(Adder& adder) {
   adder.mark(Time{}, Time{});
-  adder.add(Key{}, {});
+  std::ignore = adder.add(Key{}, {});
   return adder;
 }
 
@@ -120,8 +121,10 @@ void TrafficTally::count_at(const DatagramTicket& ticket, const Dating& dating, 
 
 void TrafficTally::take_decided() {
   counters_.without_template += std::exchange(gates_.lost_sets, 0);
-  for (const auto& [fate, count] : gates_.take_decided()) {
-    settle(fate, count);
+  for (const auto& [fate, counts] : gates_.take_decided()) {
+    for (const KeptCount& count : counts) {
+      settle(fate, count);
+    }
   }
 }
 
@@ -137,7 +140,8 @@ void TrafficTally::settle(Fate fate, const KeptCount& count) {
     add_untimed(*address, count.counts);
   } else {
     date({});
-    traffic_->add(count.key, count.counts);
+    // It refuses only kNoKey.
+    std::ignore = traffic_->add(count.key, count.counts);
   }
   if (!count.is_signalled && is_tracked) {
     counters_.matched += count.samples;
@@ -151,7 +155,7 @@ void TrafficTally::settle(Fate fate, const KeptCount& count) {
 void TrafficTally::add_untimed(const Address& address, Counts counts) {
   const Key key = key_of(address);
   date({});
-  traffic_->add(key, counts);
+  std::ignore = traffic_->add(key, counts);
   if (early_) {
     early_->note(address, key, counts);
   }
@@ -219,12 +223,10 @@ void TrafficTally::follow(const PrefixTable& table) {
   if (!table.is_confirmed()) {
     (early_ ? *early_ : early_.emplace(table)).follow(table);
   } else if (early_) {
-    gates_.each([this](const Router&, ExporterGate& gate) {
-      gate.kept().move_keys([this](Key kept_as) {
-        const std::optional<Address> address = address_of(kept_as);
-        const Key key = address ? key_of(*address) : kept_as;
-        return key == kNoKey ? std::nullopt : std::optional(key);
-      });
+    gates_.move_keys([this](Key kept_as) {
+      const std::optional<Address> address = address_of(kept_as);
+      const Key key = address ? key_of(*address) : kept_as;
+      return key == kNoKey ? std::nullopt : std::optional(key);
     });
     early_.reset();
   }
@@ -243,9 +245,7 @@ std::vector<Entry> TrafficTally::early_counts(const PrefixTable& next) {
 }
 
 void TrafficTally::move_aside(const std::function<std::optional<Key>(Key)>& move) {
-  gates_.each([&](const Router&, ExporterGate& gate) {
-    gate.kept().move_keys([&](Key key) { return address_of(key) ? key : move(key); });
-  });
+  gates_.move_keys([&](Key key) { return address_of(key) ? key : move(key); });
 }
 
 }  // namespace tallycast::detector
