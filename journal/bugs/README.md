@@ -988,7 +988,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6605 | [A prefix that leaves with its allowed host is flagged](6605-leaving-allowed-is-flagged.md) | fixed |
 | 6606 | [With Flowspec, published counts over a host's limit ban nobody](6606-published-flowspec-host-not-banned.md) | fixed |
 | 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | partly fixed |
-| 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | open |
+| 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | fixed |
 | 6703 | [A host's proof can rest on traffic from its exemption](6703-host-proof-reaches-into-exemption.md) | fixed |
 | 6704 | [A ban outlasts its linger under flow records, or after an actor's death](6704-ban-outlasts-short-linger.md) | fixed |
 | 6705 | [An unknown publish can be saved in part](6705-unknown-publish-saved-in-part.md) | fixed |
@@ -1145,9 +1145,110 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 14402 | [An apply during an owner's clean stop loses seven seconds of its routers](14402-apply-spoils-a-clean-stop.md) | fixed |
 | 14403 | [A flood gets a second record if its ingress restarts before every actor has its samples](14403-restarted-ingress-doubles-a-record.md) | fixed |
 | 14404 | [An accepted loss does not take if the witnesses' clock is not past the founding](14404-accepted-loss-rests-on-the-clock.md) | fixed |
-| 14405 | [A restarted actor's old route outlasts a confirmed unban by up to 15 s](14405-route-outlasts-unban-after-restart.md) | open |
-| 14501 | [What a router sends only to another replica than its owner is missed, with no report](14501-part-of-a-router-at-another-replica.md) | open |
+| 14405 | [A restarted actor's old route outlasts a confirmed unban by up to 15 s](14405-route-outlasts-unban-after-restart.md) | fixed |
+| 14501 | [What a router sends only to another replica than its owner is missed, with no report](14501-part-of-a-router-at-another-replica.md) | fixed |
 | 14502 | [A standby does not get a router that sends nothing during its owner's stop](14502-standby-misses-a-quiet-router.md) | fixed |
 | 14503 | [`./dev package` fails in a fresh clone](14503-package-fails-in-a-fresh-clone.md) | fixed |
-| 14701 | [A fresh answer lacks an update that a stalled switch has stamped](14701-fresh-while-a-switch-stands-still.md) | open |
+| 14701 | [A fresh answer lacks an update that a stalled switch has stamped](14701-fresh-while-a-switch-stands-still.md) | partly fixed |
 | 14702 | [After a long overload, a run of takers of updates ends with wrong totals](14702-overloaded-takers-end-with-wrong-totals.md) | open |
+| 15001 | [The originals of moved witnesses' folders pass for current](15001-originals-of-a-move.md) | assumption |
+| 15002 | [What a dead or paused owner misses is not reported in packets](15002-lost-samples-have-no-count.md) | assumption |
+| 15003 | [A local read lacked a publish that an earlier answer had shown](15003-local-read-lacks-publish.md) | fixed |
+| 15004 | [A router that differs from its declaration gives wrong totals, with no report](15004-false-declarations.md) | assumption |
+| 15005 | [After a change of the clock's keeper, far traffic counted for little and `status` did not say so](15005-thinned-far-sums-unreported.md) | fixed, as far as the report |
+| 15007 | [A restore forgets a revocation of which no record is left](15007-restore-forgets-a-revocation.md) | assumption |
+| 15013 | [A replica that starts with old prefixes drops what passes 131,072 addresses](15013-early-addresses.md) | assumption |
+| 15102 | [The benchmark takes any weakness for a report of any miss](15102-any-weakness-excused-a-miss.md) | partly fixed |
+| 16001 | [Large adds made a replica drop a whole tick](16001-large-add-drops-tick.md) | fixed |
+| 16002 | [After an overload, a taker's totals stand still and short for seconds](16002-overloaded-taker-stands-still.md) | open |
+| 16003 | [After a cut of four seconds, a region's totals take three to five seconds to converge](16003-region-converges-slowly.md) | open |
+| 16004 | [The benchmark calls totals wrong while their replica fetches a snapshot](16004-bench-calls-late-totals-wrong.md) | fixed |
+| 16106 | [Without the way to one of two switches, no alert or ban ended](16106-all-lists-take-one-switch.md) | fixed |
+| 16107 | [An ingress's restart splits one flood into two records, with no ingress missing](16107-restart-of-an-ingress-splits-a-record.md) | fixed |
+| 16109 | [After an `apply` during an outage, no flood was flagged for 2 s more](16109-revision-in-outage-delays-flags.md) | fixed |
+| 16110 | [With sums, the last saved counts reach no replica while the witnesses are down](16110-sums-stop-without-witnesses.md) | open |
+| 16201 | [When a region lost its time server, a live alert ended and its ban was lifted](16201-unsure-clock-ends-alert.md) | fixed |
+| 16202 | [Under a long window, a spray made the meter throw its sums away](16202-spray-empties-long-window.md) | fixed |
+| 16203 | [A moving carpet makes an actor grow without bound](16203-moving-carpet-grows-an-actor.md) | fixed |
+| 16204 | [A scan under one low limit kept every host's alert from ending](16204-scan-keeps-host-alerts.md) | fixed |
+| 16205 | [While one ingress used another region's core, floods through its region read half their size](16205-detour-halves-regions-sum.md) | fixed |
+| 16206 | [After a gap in a long window, detection was called full while it missed floods and ended alerts](16206-gap-in-long-window.md) | fixed |
+| 16207 | [Counts that came half a second late reached no far region](16207-late-counts-miss-far-regions.md) | fixed |
+| 16302 | [A publish gave `TALLYCAST_ERROR`, yet much of it was saved](16302-failed-publish-is-saved.md) | fixed |
+| 16303 | [`variables publish` saved all, and exited with 1](16303-saved-publish-exits-with-1.md) | fixed |
+| 16304 | [Submitting threads passed the window by gigabytes](16304-submits-pass-the-window.md) | fixed |
+| 16305 | [A revoked token's connections locked out all good tokens](16305-revoked-token-keeps-connections.md) | fixed |
+| 16307 | [A fresh read had a part of a publish while its replica stopped](16307-read-at-stop-splits-publish.md) | fixed |
+| 16308 | [With sums, keys that had been read stayed in memory](16308-read-keys-stay-in-memory.md) | fixed |
+| 16309 | [Bodies just under 1 MiB passed the limit on large bodies](16309-bodies-pass-their-limit.md) | fixed |
+| 16310 | [A `declare` that lacked memory aborted the program, or later said OK without its keys](16310-declare-short-of-memory.md) | fixed |
+| 16311 | [A revoked token's publishes went on being saved](16311-revoked-token-still-publishes.md) | fixed |
+| 16401 | [A router with two addresses counts twice once its replica is busy](16401-copies-count-twice-under-load.md) | fixed |
+| 16402 | [A move of a router with several probes counts twice](16402-move-of-probes-counts-twice.md) | fixed |
+| 16403 | [A move loses 2 s of a router with several probes](16403-move-of-probes-loses.md) | fixed |
+| 16404 | [A move strands the records that wait for a template](16404-move-strands-waiting-records.md) | fixed |
+| 16405 | [The notes of ten routers hide the blindness of the next](16405-notes-hide-blindness.md) | fixed |
+| 16406 | [Other routers use up the room for a router's templates](16406-shared-room-for-templates.md) | fixed |
+| 16407 | [XDP counts a guest's merged packet as one](16407-xdp-on-a-tap.md) | fixed |
+| 16408 | [A reader that moves into XDP counts some frames twice](16408-move-into-xdp-doubles.md) | fixed |
+| 16409 | [A witness outage makes a replica with many routers take gigabytes, and drop their traffic](16409-outage-takes-gigabytes.md) | fixed |
+| 16410 | [Moving the most routers that are allowed stops their counting for good](16410-large-move-never-ends.md) | fixed |
+| 16411 | [A handover of very many sub-agents loses 2 s of every router](16411-large-handover-loses.md) | fixed |
+| 16412 | [After a reboot, flows raise no alert for as long as their timeout](16412-flows-from-before-boot.md) | fixed |
+| 16413 | [A dead line card or probe of a flow router is not reported](16413-dead-probe-unreported.md) | fixed |
+| 16414 | [A loss of over a million flow records is not reported](16414-large-gap-unreported.md) | fixed |
+| 16415 | [A biflow's answers are put at the wrong port](16415-biflow-answers-at-wrong-port.md) | fixed |
+| 16416 | [Sampled MPLS packets in elements 316 and 317 pass for chatter](16416-labelled-samples-pass-for-chatter.md) | fixed |
+| 16417 | [A tunnel's interface and its port count everything twice](16417-tunnel-and-its-port.md) | fixed |
+| 16501 | [A flood passes whole, and another host's harmless traffic is dropped in its place](16501-harmless-host-is-policed-for-anothers-flood.md) | fixed |
+| 16503 | [A flood behind MPLS passes whole, while its victim's clients are dropped](16503-labelled-flood-passes.md) | fixed |
+| 16505 | [A limit with 65 ports stops the policing of every later flood](16505-long-port-list-stops-policing.md) | fixed |
+| 16511 | [An overloaded ingress gives wrong records of attacks, with no missing ingress](16511-overload-shortens-a-record.md) | fixed |
+| 16512 | [Two large policed sums leave no room for any later flood](16512-large-sums-fill-the-table.md) | partly fixed |
+| 16514 | [A harmless host is banned for another's flood, which is neither banned nor flagged](16514-harmless-host-is-banned-for-anothers-flood.md) | fixed |
+| 16515 | [Routers with full tables make ExaBGP lose its sessions, and every ban](16515-full-tables-reset-exabgps-sessions.md) | fixed |
+| 16601 | [With shards, a new routing table loses the traffic of a prefix that it divides](16601-gap-between-shards.md) | fixed |
+| 16602 | [When the last shard is full, `apply --prefixes` retires prefixes and never adds their parts](16602-full-shard-half-applies.md) | fixed |
+| 16603 | [With regions, `backup` fails after a long history of prefix changes](16603-long-history-stops-backups.md) | fixed |
+| 16604 | [A restore throws away the counts that replicas hold](16604-restore-drops-held-counts.md) | partly fixed |
+| 16605 | [After about 19,000 revocations, no token can be revoked again](16605-revocations-fill-the-cell.md) | fixed |
+| 16606 | [On a full disk, `apply` makes the change and exits with 1](16606-lost-output-changes-the-outcome.md) | fixed |
+| 16607 | [`apply` retires a replica that holds counts which it cannot save](16607-retirement-drops-held-counts.md) | fixed |
+| 16608 | [A region with a core and no ingress was called cut off for good](16608-region-without-ingress-called-cut.md) | fixed |
+| 16701 | [With idle cores, a carpet still hides floods and halves saving](16701-carpet-hides-floods-on-idle-cores.md) | open |
+| 16702 | [The worse the hosts, the more the cluster sends to them](16702-worse-hosts-get-more-datagrams.md) | open |
+| 16703 | [On separate machines, a healthy cluster calls itself weakened nearly all the time](16703-always-weak-on-separate-machines.md) | open |
+| 16804 | [The record of exact published counts has a peak over the true rate](16804-record-of-published-counts-peaks-too-high.md) | fixed |
+| 16805 | [With regions, the page calls old figures current for 8 s](16805-page-stays-current-while-its-replica-stands-still.md) | fixed |
+| 16806 | [A restart of all actors splits the record of a steady flood](16806-restart-of-all-actors-splits-a-record.md) | fixed |
+| 16807 | [A sound region was called cut off, and one with no way out was called ready](16807-region-states-contradict.md) | fixed |
+| 20100 | [A replica whose thread could not start hung, and one whose thread lacked memory aborted its program](20100-start-without-thread-hangs.md) | fixed |
+| 20101 | [A program can still crash if memory runs out inside a meter or its alerts](20101-hash-tables-break-without-memory.md) | open |
+| 20102 | [A witness went on asking the witness that could not give it a snapshot](20102-witness-asks-failed-server-again.md) | fixed |
+| 20200 | [Backups that run at once replace each other's file](20200-rival-backups.md) | fixed |
+| 20201 | [`restore` takes minutes when many hosts are silent](20201-restore-probes-in-turn.md) | fixed |
+| 20202 | [`restore` does not say what it or the witnesses wait for](20202-restored-but-waiting.md) | fixed |
+| 20300 | [A router that names its domains anew for each collector counts twice at a move](20300-domains-for-each-collector-count-twice.md) | fixed |
+| 20301 | [A rate can double for a moment when a router is given to a replica that has never read the table of owners](20301-rate-doubles-at-an-unread-move.md) | open |
+| 20400 | [When all clocks stepped back, moving traffic under the limit was flagged](20400-clocks-step-back-false-flag.md) | fixed |
+| 20500 | [Rules with 50,000 sums are refused](20500-rules-with-many-sums-are-refused.md) | fixed |
+| 20601 | [`status` never says that two witnesses have outlived a dead third](20601-status-never-says-outlived.md) | open |
+| 20602 | [Once an accepted variable's keys have counts, the witnesses lack the memory for a backup](20602-full-variable-has-no-backup.md) | open |
+| 20603 | [Under a cap of 2.5 GiB, one count to an accepted variable stops the witnesses, though 1.5 GiB is enough](20603-higher-cap-kills-witnesses.md) | open |
+| 20604 | [Refilling one witness makes the other two run out of memory, and saving stops](20604-refill-ends-other-witnesses.md) | open |
+| 20701 | [While 17 ingresses are down or blind, no ban ends anywhere](20701-other-ingresses-hold-every-ban.md) | open |
+| 20702 | [While a carpet moves, the script lifts no ban, not even after a confirmed unban](20702-carpet-starves-unban-scripts.md) | open |
+| 20703 | [Under a limit for hosts, `status` does not say why a flood gets no ban](20703-unbanned-host-has-no-reason.md) | open |
+| 20704 | [A lowered limit bans hosts for traffic that had ended under the old one](20704-lowered-limit-bans-past-traffic.md) | open |
+| 20705 | [After the actors restart, a late flow record bans a host for traffic that was allowed](20705-restart-bans-allowed-traffic.md) | open |
+| 20706 | [With flow records of many busy prefixes, floods are missed and no alert ends, while detection is often called full](20706-busy-table-hides-floods.md) | open |
+| 20707 | [A program that unloads the library after closing on a hung disk dies when the disk returns](20707-unload-after-hung-disk-crashes.md) | open |
+| 20708 | [A ban ends during its flood when the only ingress that still carries it dies](20708-sixth-ingress-holds-no-ban.md) | open |
+| 20709 | [Under flow records, a cut of 0.2 s ends the alert of a flood that goes on](20709-short-cut-ends-live-alert.md) | open |
+| 20801 | [A rehearsed restore runs the unban script for the real cluster's bans](20801-rehearsal-lifts-real-bans.md) | open |
+| 20802 | [After a restore, an ingress drops the packets of an exempt host](20802-restore-polices-exempt-host.md) | open |
+| 20803 | [Replacing the actors one at a time loses the packets of every past attack](20803-replaced-actors-lose-packets.md) | open |
+| 20804 | [Naming other actors during a flood records an attack that never was](20804-new-actors-invent-a-record.md) | open |
+| 20805 | [A restore splits the record of every attack that is under way](20805-restore-splits-records.md) | open |
+| 20806 | [Where the rules only police, the first unban fails without waiting for the actors](20806-first-unban-not-confirmed.md) | open |
+| 20807 | [After a restore, one dead actor keeps the bans that the others have suspended](20807-dead-actor-keeps-bans-suspended.md) | open |
