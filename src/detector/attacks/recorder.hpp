@@ -1,6 +1,9 @@
 // Keeps a chronicle of each subject that is attacked, and writes their records into the history. It has no clock.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -35,8 +38,9 @@ struct Archive {
 /// For one thread, but for described().
 class Recorder {
  public:
-  /// An alert has started, changed or ended. `tracked` is empty for a sum, or while the prefix is not known.
-  void flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now);
+  /// An alert has started, changed or ended. `tracked` is empty for a sum, or while the prefix is not known. False if
+  /// there is no room for a flood of its size.
+  bool flag(const Alert& alert, const std::optional<Prefix>& tracked, const Terms& terms, Time now);
   void set_terms(const WholeSubject& subject, const std::optional<Prefix>& tracked, const Terms& terms);
   void count(const WholeSubject& subject, const Span& sum);
   /// The bans of this prefix are to be noted among the attack's actions.
@@ -58,11 +62,17 @@ class Recorder {
   [[nodiscard]] Described described(const WholeSubject& subject, Time raised, Time last_over) const;
 
  private:
+  static constexpr std::size_t kSizes = 21;
+
   struct File {
     Chronicle chronicle;
     Time due;
+    /// How often its flood has doubled its limit.
+    std::size_t size = 0;
     /// When all that had changed was last written.
     Time written;
+    /// If this actor dies, its entries may lack the traffic until then.
+    Time next_version;
     /// By the numbers of the records.
     std::map<std::uint64_t, std::uint64_t> serials;
     std::set<Prefix> convicted;
@@ -78,8 +88,9 @@ class Recorder {
   static void add_actions(Json& entry, const File& file, const AttackRecord& record, const Archive& archive, Time now);
   void remember(const AttackRecord& record);
 
-  std::map<WholeSubject, File> files_;
-  std::set<std::pair<Time, WholeSubject>> due_;
+  absl::node_hash_map<WholeSubject, File> files_;
+  /// By File::size. The sizes take turns, so that a carpet delays only the floods of its own.
+  std::array<std::set<std::pair<Time, WholeSubject>>, kSizes> due_;
 
   mutable std::mutex mutex_;
   /// By subject and alert id. `described_order_` has the same, oldest first.
