@@ -22,6 +22,9 @@ constexpr Duration kPieceLasts = seconds(5);
 constexpr Duration kFlowLasts = seconds(20);
 /// No turn of a running actor takes longer.
 constexpr Duration kLongestTurn = milliseconds(500);
+/// An actor whose turns all take longer would else fall ever further behind, and keep ever more. No ingress keeps its
+/// batches for this long.
+constexpr Duration kLongestStall = seconds(20);
 
 /// What the proof of bans may rest on: the traffic since `from`, in spans that hold it whatever the clocks' error.
 SampledTraffic evidence_in(const SampledTraffic& traffic, Time from, Duration error) {
@@ -46,7 +49,9 @@ void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<cons
   }
   // The time in which this actor stood still is not held against the ingresses.
   const Duration turn = std::min(now - std::exchange(followed_, now), kLongestTurn);
-  deadline_ = deadline_ == Time{} ? now - kPatience : std::min(now - kPatience, deadline_ + (2 * turn));
+  deadline_ = deadline_ == Time{}
+                  ? now - kPatience
+                  : std::clamp(deadline_ + (2 * turn), now - kPatience - kLongestStall, now - kPatience);
   if (now < next_tidy_) {
     return;
   }

@@ -450,6 +450,19 @@ TEST(SeededRecords, ARecordSaysSoIfABusyIngressNoLongerHadTheStartOfItsFlood) {
   EXPECT_TRUE(records[0].contains(kMissing)) << records[0];
 }
 
+TEST(SampleFeed, OneWhoseTurnsAreAllSlowStillForgets) {
+  SampleFeed feed;
+  const std::array<std::uint16_t, 1> ingresses{0};
+  const auto subject_at = [](std::uint32_t turn) { return subject_of(Key{turn}); };
+  for (std::uint32_t turn = 1; turn <= 100; ++turn) {
+    const Time now = kZero + (turn * 5s);
+    feed.follow(ingresses, {}, [](const WholeSubject&) { return false; }, now);
+    feed.take({{0, 1, turn, now}, {}, {{subject_at(turn), now}}}, now);
+  }
+  EXPECT_EQ(feed.heard_until(subject_at(90), 0), Time{});
+  EXPECT_NE(feed.heard_until(subject_at(98), 0), Time{});
+}
+
 TEST(SampleBatch, HostsThatShareADigestHaveStreamsOfTheirOwn) {
   const auto host = [](std::uint64_t low) { return WholeSubject(kFirstTarget, {0, low, 1, 128, true}); };
   const std::vector<SampleInterest> wishes{{.subject = host(1), .since = kZero}, {.subject = host(2), .since = kZero}};
