@@ -25,4 +25,4 @@ An attack that begins and ends while the recorder is full has no record. `status
 
 Under the carpet of bug 16203 the actor levels off at about 690 MiB. That figure includes the ingresses' samples of the last 20 s, which grow with the rate of new floods, and not with time.
 
-A run whose three cores were shared with other tests showed a second way to grow. The feed does not hold an actor's own stall against the ingresses, and it took every slow turn for a stall. So its clock fell behind, and it forgot ever later. The actor had 1.3 GiB after 65 s, and the large floods' bans took 3 to 12 s, though their records were whole. The feed now excuses at most 20 s. That run was not repeated. An actor that lacks a core still takes in every alert before it bans for any.
+A run whose three cores were shared with other tests pointed to a second way to grow, whose cause was read in the code. The feed does not hold an actor's own stall against the ingresses, and it took every slow turn for a stall. So its clock fell behind, and it forgot ever later. The actor had 1.3 GiB after 65 s, and the large floods' bans took 3 to 12 s, though their records were whole. The feed now excuses at most 20 s. That run was not repeated. An actor that lacks a core still takes in every alert before it bans for any.

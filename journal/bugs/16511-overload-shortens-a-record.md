@@ -16,7 +16,7 @@ Frames that the kernel thins out or drops give no samples, and the frame that st
 
 ## Fix
 
-The sampler keeps the times of its latest spell of losses, and each piece that overlaps it says so. The record then names the ingress. Its figures can still be too low, and what the meters counted beyond the samples is still a second record with no victim, which names the ingress too.
+The sampler keeps the times of its latest spell of losses, and each piece that overlaps it says so. Datagrams that a listener's socket drops count too, which no test shows. The record then names the ingress. Its figures can still be too low, and what the meters counted beyond the samples is still a second record with no victim, which names the ingress too.
 
 ## Test
 

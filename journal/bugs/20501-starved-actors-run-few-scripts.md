@@ -8,7 +8,7 @@ A tester, which was a model, noted it as a lead in release 0.13.0. Another model
 
 ## How it showed
 
-For 30 s, 900 hosts got three times their limit, with a linger of 10 s. Three actors, their ingresses and all other nodes shared three cores, which were over 90% busy, on a machine that did other work too. Every ban was made. But in four runs the script, which only wrote a line, ran for at most about 215 of them before they ended. `/v1/bans` often gave an error or no answer within 4 s. Under a limit for prefixes, the script ran for 895 in 35 s.
+For 30 s, 900 hosts got three times their limit, with a linger of 10 s. Three actors, their ingresses and all other nodes shared three cores, which were over 90% busy, on a machine that did other work too. Every ban was made. But the script, which only wrote a line, ran for 185 of them before they ended, and for as few in the first 30 s of another run. `/v1/bans` often gave an error or no answer within 4 s. Under a limit for prefixes, the script ran for 895 in 35 s.
 
 ## Cause
 

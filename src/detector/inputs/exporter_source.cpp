@@ -102,7 +102,11 @@ void ExporterSource::read(Time now, TrafficTally& tally) {
             stamps.time_of(stamped).value_or(now), now, tally);
     }
   }
-  (is_backlog ? tally.counters().skipped : tally.counters().dropped) += new_drops();
+  const std::uint64_t drops = new_drops();
+  (is_backlog ? tally.counters().skipped : tally.counters().dropped) += drops;
+  if (drops != 0 && !is_backlog) {
+    tally.sampler().note_loss(now, now);
+  }
   if (now >= next_sweep_) {
     next_sweep_ = now + kExporterSweepInterval;
     for (const Router& router : options_.routers->all()) {

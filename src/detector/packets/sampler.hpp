@@ -69,7 +69,9 @@ class PacketSampler {
     passed_by_ = until;
   }
   /// Some packets that passed between these times were not offered, or stand for none.
-  void note_loss(Time from, Time until) { lost_ = {std::min(lost_.first, from), std::max(lost_.second, until)}; }
+  void note_loss(Time from, Time until) {
+    lost_ = {std::min({lost_.first, from, until - kShortestLoss}), std::max(lost_.second, until)};
+  }
   /// A tick is one turn of reading the sources, here from `began` to `ended`.
   void end_tick(Time began, Time ended);
 
@@ -88,6 +90,8 @@ class PacketSampler {
   Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
 
  private:
+  /// A record takes a shorter absence for rounding.
+  static constexpr Duration kShortestLoss = std::chrono::milliseconds(100);
   static constexpr std::pair kNothingLost{Time::max(), Time::min()};
 
   Sample* offer_flow(const Packet& packet, std::uint32_t rate);
