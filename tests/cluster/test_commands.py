@@ -109,7 +109,9 @@ def test_status_says_what_is_wrong_and_what_to_do(up):
     assert "updates_applied" in cluster.run("status", "--replica", 1).stdout
     cluster.witnesses[1].stop()
     text = cluster.run("status", status=1).stdout
-    assert "restart no other witness" in text and "tallycast witness --cluster FILE --id 1" in text
+    assert ("restart no other witness" in text) != ("outlived it" in text)
+    assert "tallycast witness --cluster FILE --id 1" in text
+    eventually(lambda: "outlived it" in cluster.run("status", status=1).stdout)
     states = {(node["role"], node["id"]): node["state"] for node in cluster.replicas[0].get("/v1/cluster")["nodes"]}
     assert states.pop(("witness", 1)) == "down" and set(states.values()) == {"ready"}
     cluster.stop()

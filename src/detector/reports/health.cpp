@@ -24,7 +24,7 @@ using Problems = std::vector<std::string>;
 using NodeGroup = std::vector<NodeName>;
 
 /// `out` of `all` nodes are known not to be ready. `saves` says that the nodes which saving needs are known to be.
-std::string consequence(Role role, std::size_t out, std::size_t all, bool saves) {
+std::string consequence(Role role, std::size_t out, std::size_t all, bool saves, bool is_outlived) {
   switch (role) {
     case Role::kLeaf:
       return out < all ? "Traffic takes another path."
@@ -33,11 +33,13 @@ std::string consequence(Role role, std::size_t out, std::size_t all, bool saves)
       return out < all ? "Traffic takes another path."
                        : "With none left, nothing new is saved, answers are stale and counts carry forward.";
     case Role::kWitness:
-      return out > 1 ? "Nothing is saved and answers are stale until all three run."
-                     : fmt::format(
-                           "{} no other witness until it is back. If its host or disk is lost, an empty data folder "
-                           "will do.",
-                           saves ? "Updates are still saved, but restart" : "Restart");
+      if (out > 1) {
+        return "Nothing is saved and answers are stale until all three run.";
+      }
+      return fmt::format("{}. If its host or disk is lost, an empty data folder will do.",
+                         is_outlived ? "The other two have outlived it: either may restart, but saving needs both"
+                         : saves     ? "Updates are still saved, but restart no other witness until it is back"
+                                     : "Restart no other witness until it is back");
     case Role::kAggregator:
       return out < all ? "The others send the rates."
                        : fmt::format("With none left, no flood is flagged.{}", saves ? " Counts are still saved." : "");
@@ -124,7 +126,7 @@ class Complaints {
       const auto [role, shard] = place;
       const std::size_t all = cluster.nodes(role).size() / (shard ? cluster.shards : 1);
       problems.push_back(fmt::format("{}: No answer. {}{} To start it: tallycast {} --cluster FILE --id {}",
-                                     list(nodes, cluster), consequence(role, out_.count(place), all, saves(shard)),
+                                     list(nodes, cluster), consequence(role, out_.count(place), all, saves(shard), is_outlived(shard)),
                                      shard ? " Other shards are not affected." : "", name_of(role), nodes.front().id));
     }
     for (const auto& [text, nodes] : notes_) {
@@ -150,6 +152,16 @@ class Complaints {
 
   [[nodiscard]] bool saves(std::optional<std::size_t> shard) const {
     return ready_.count({Role::kWitness, shard}) >= 2 && ready_.contains({Role::kSwitch, {}});
+  }
+
+  /// Whether both survivors say so of the shard's third witness.
+  [[nodiscard]] bool is_outlived(std::optional<std::size_t> shard) const {
+    std::ptrdiff_t survivors = 0;
+    for (const auto& [text, nodes] : notes_) {
+      const auto is_of_shard = [&](NodeName node) { return node.shard_in(*cluster_) == shard; };
+      survivors += absl::StrContains(text, "have outlived it") ? std::ranges::count_if(nodes, is_of_shard) : 0;
+    }
+    return survivors >= 2;
   }
 
   void compare_files(NodeName node, const Json& status) {
