@@ -119,7 +119,7 @@ std::string report_on(const Json& attack) {
   return table("<<", rows);
 }
 
-constexpr const char* kDoubtOfBans = "it is from an actor that is cut off from the witnesses";
+constexpr const char* kDoubtOfBans = "it is from an actor that is cut off from the witnesses, or waits for another actor after a restore";
 constexpr const char* kDoubtOfAttacks = "an actor that may know of more attacks does not answer";
 
 std::string doubt_in(const Json& answer, const char* cause) {
@@ -179,7 +179,7 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
   for (const Json& ban : answer.at("suspended")) {
     text += fmt::format("The ban of {} is suspended, as {}. It {}ends {}, and was ordered by {}.\n",
                         ban.at("prefix").get<std::string>(),
-                        ban.at("cause") == "restore" ? "only a restored backup has it" : "the rules forbid it",
+                        ban.at("cause") == "restore" ? "it may have been lifted before a restore" : "the rules forbid it",
                         ban.contains("response") ? fmt::format("has the response {}, ", ban.value("response", "")) : "",
                         time_or(ban, "ends", "when unbanned"), describe_author(ban));
   }

@@ -6,6 +6,7 @@
 
 #include "cli/folder_revision.hpp"
 #include "cli/output.hpp"
+#include "detector/bans/script_log.hpp"
 #include "detector/config/cell_log.hpp"
 #include "detector/config/places.hpp"
 #include "detector/config/rules_file.hpp"
@@ -25,11 +26,22 @@ constexpr Duration kAskLimit = 3s;
 constexpr std::string_view kIfOld =
     "If the file is merely old, use the one that was last applied, which `tallycast join` fetches";
 
-Cut::NamedCell* applied_cell(Cut& cut) {
-  const auto found = std::ranges::find_if(cut.cells, [](const Cut::NamedCell& cell) {
-    return std::ranges::equal(cell.name, std::string_view(detector::kAppliedName));
-  });
+Cut::NamedCell* cell_named(Cut& cut, std::string_view name) {
+  const auto found = std::ranges::find(cut.cells, name, &Cut::NamedCell::text_of_name);
   return found == cut.cells.end() ? nullptr : &*found;
+}
+
+/// The hosts that ran those scripts may still need their bans, since this may be a rehearsal.
+void disown_scripts(Cut& cut) {
+  Cut::NamedCell* const cell = cell_named(cut, detector::kScriptsCell);
+  std::set<std::string> banned;
+  for (const auto& entry : detector::scripts_in(cell == nullptr ? "" : detector::text_of(std::exchange(cell->value, {})))) {
+    banned.insert(entry.script.target.prefix.value().to_string());
+  }
+  if (!banned.empty()) {
+    tell("Every node moves, so none runs the unban script for what the old hosts had banned. Unless this is a "
+         "rehearsal, run it yourself for: {}\n", fmt::join(banned, " "));
+  }
 }
 
 /// The nodes that are no longer where `applied` has them, but where `listed` does.
@@ -105,7 +117,7 @@ Cluster cluster_at(const Settings& files, const Revision& revision) {
 
 Settlement settle_revision(const Settings& files, Backup& backup) {
   Cut& cut = backup.front();
-  Cut::NamedCell* const cell = applied_cell(cut);
+  Cut::NamedCell* const cell = cell_named(cut, detector::kAppliedName);
   const Revision kept = Revision::decode(cell == nullptr ? "" : detector::text_of(cell->value));
   const Revision lent =
       detector::borrow_revision(detector::Client(files.cluster), detector::names_of(files.cluster), {}, kAskLimit);
@@ -121,6 +133,9 @@ Settlement settle_revision(const Settings& files, Backup& backup) {
         !std::ranges::equal(cluster_at(files, kept).witnesses, applied.witnesses, {}, &NodeSpec::address,
                             &NodeSpec::address)) {
       settled = moved_revision(settled, applied, files.cluster, moved, now / 1s);
+    }
+    if (detector::has_left(settled, cluster_at(files, kept))) {
+      disown_scripts(cut);
     }
     tell("The cluster will run by revision {}.\n", settled.id().number);
   }

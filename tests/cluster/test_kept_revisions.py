@@ -5,6 +5,7 @@ import shutil
 
 from harness import A, Cluster, Node, eventually
 from hosted import await_problem, await_ready
+from test_actors import HOST, HOST_V6, Outputs
 from test_apply import LOGGED, Desk, await_flag, revision
 from test_revoked_tokens import answer, revoke, site, start, stop, takers  # noqa: F401
 from test_rules import rules
@@ -66,6 +67,26 @@ def test_a_rehearsed_restore_saves_by_itself_and_leaves_the_real_cluster_alone(u
     eventually(replica.save, {A: (1, 1)})
     spare.run("ban", "192.0.2.7")
     assert real.get("/v1/bans")["bans"] == [] and real.totals([A]) == {A: (0, 0)} and revision(real) == 2
+
+
+def test_a_rehearsed_restore_runs_no_unban_script_for_the_real_clusters_bans(up, tmp_path):
+    outputs = Outputs(tmp_path)
+    cluster = up(replicas=1, rules=rules(f'[actions.script]\npath = "{outputs.script}"\n'))
+    cluster.run("apply")
+    cluster.run("ban", HOST)
+    eventually(lambda: outputs.told() and cluster.replicas[0].metric("actions_backed_up"))
+    cluster.run("backup", tmp_path / "backup")
+    spare = Desk(cluster, "spare")
+    shutil.copy(cluster.dir / "prefixes.packed", spare.dir)
+    spare.file.write_text(spare.file.read_text().replace("127.0.0.1:", "127.0.0.3:"))
+    nodes = [moved(node, spare.dir, node.url.replace(".1:", ".3:")) for node in cluster.nodes]
+    cluster.nodes += nodes
+    start(nodes)
+    said = spare.run("restore", tmp_path / "backup").stdout
+    await_ready(nodes)
+    eventually(spare.run, "ban", HOST_V6)
+    eventually(lambda: "2001:db8::7 ban" in outputs.told())
+    assert "192.0.2.7 unban" not in outputs.told() and f"run it yourself for: {HOST}" in said
 
 
 def test_an_added_replica_starts_from_older_files_and_a_restore_from_those_finds_it(up, tmp_path):
