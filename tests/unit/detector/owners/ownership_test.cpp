@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "detector/owners/old_owners.hpp"
 #include "unit/detector/owners/router_world.hpp"
 
 namespace tallycast::detector::owners_test {
@@ -157,6 +158,60 @@ TEST_P(Move, IsExactIfTheRouterLeavesItsOwnerWhileTheWitnessesAreAway) {
   set_witnesses(Way::kUp);
   run(5s);
   expect_each_once();
+}
+
+/// Three probes share a sub-agent. They started within two seconds, and their numbers are close.
+class Probes : public Owners, public testing::WithParamInterface<std::tuple<Router::Cards, bool, Duration>> {
+ protected:
+  void SetUp() override {
+    std::tie(router().cards_are, router().has_port_for_each_replica, nodes[1].delay) = GetParam();
+    const Time start = router().cards.front().start;
+    router().cards = {{start - 900ms, {6000}}, {start - 1500ms, {5000}}, {start, {5500}}};
+    router().declared.senders.insert(router().declared.senders.end(), {{Address::ipv4(1)}, {Address::ipv4(2)}});
+    apply();
+    run(10s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Routers, Probes,
+                         testing::Combine(testing::Values(Router::Cards::kPorts, Router::Cards::kAddresses,
+                                                          Router::Cards::kBehindRelay),
+                                          testing::Bool(), testing::Values(0s, 8s)));
+
+TEST_P(Probes, MoveExactlyIfTheySendToBoth) {
+  router().sends_to = {0, 1};
+  move(1);
+  run(20s);
+  EXPECT_EQ(state(0), State::kOthers);
+  expect_each_once();
+}
+
+TEST_P(Probes, CountOnceOrAreReportedIfTheyTurn) {
+  declare_same_datagrams();
+  move(1);
+  run(1s);
+  router().sends_to = {1};
+  run(20s);
+  const bool are_apart = router().cards_are != Router::Cards::kBehindRelay && !router().has_port_for_each_replica;
+  EXPECT_LE(expect_once_or_reported(), are_apart ? 0s : 2s);
+}
+
+TEST_F(Owners, AMoveIsExactThoughTheRouterTakesANewPortForEachDatagram) {
+  router().has_port_for_each_datagram = true;
+  router().sends_to = {0, 1};
+  run(20s);
+  move(1);
+  run(10s);
+  expect_each_once();
+}
+
+TEST_F(Owners, ARouterThatNamesItsPartsAnewForEachReplicaCountsOnceOrIsReported) {
+  router().has_parts_for_each_replica = true;
+  router().sends_to = {0, 1};
+  run(5s);
+  move(1);
+  run(10s);
+  EXPECT_LE(expect_once_or_reported(), 2s);
 }
 
 TEST_F(Owners, AMoveIsExactWhicheverReplicaGetsTheRevisionLate) {
@@ -377,6 +432,37 @@ TEST_F(Owners, AStandbyTakesARouterThatSendsNoBatchDuringTheStop) {
   expect_each_once();
 }
 
+TEST_F(Owners, AStandbyThatStallsThroughTheStopTakesTheRouterWhenItWakesAndNothingIsLost) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  run(5s);
+  nodes[1].is_paused = true;
+  nodes[0].stop(5s);
+  run(8s);
+  EXPECT_FALSE(nodes[0].ownership);
+  nodes[1].is_paused = false;
+  run(5s);
+  EXPECT_EQ(state(1), State::kHolder);
+  expect_each_once();
+}
+
+TEST_F(Owners, NorDoWitnessesThatStallThroughItKeepTheRouterFromTheStandby) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  run(5s);
+  set_witnesses(Way::kDown);
+  nodes[0].stop(2s);
+  run(7s);
+  EXPECT_TRUE(nodes[0].ownership);
+  set_witnesses(Way::kUp);
+  run(3s);
+  EXPECT_FALSE(nodes[0].ownership);
+  EXPECT_EQ(packets.back().counted, 1);
+  EXPECT_EQ(counted(2), 0);
+}
+
 TEST_F(Owners, AStandbyThatIsDownOrStopsTooDelaysNoReturnOfTheOwner) {
   router().sends_to = {0, 1};
   router().declared.standby = 1;
@@ -494,7 +580,7 @@ TEST_F(Owners, ATrueOwnerThatStartsWithNoWitnessesFlagsWhateverMovedBefore) {
 }
 
 TEST_F(Owners, SetsThatAnOwnerCouldNotReadAreLeftToOneReplicaAndOnlyIfTheyWereItsOwn) {
-  const auto estate = [this](std::uint16_t id) -> Estate& { return *nodes[id].gates.estate_of("0"); };
+  const auto estate = [this](std::uint16_t id) -> Estate& { return nodes[id].gates.gate_of("0")->estate; };
   router().sends_to = {0, 1, 2};
   router().declared.standby = 1;
   apply();
@@ -517,39 +603,22 @@ TEST_F(Owners, SetsThatAnOwnerCouldNotReadAreLeftToOneReplicaAndOnlyIfTheyWereIt
     ASSERT_THAT(estate(0).inherited.names, testing::IsEmpty());
   }
   EXPECT_EQ(nodes[0].gates.lost_sets, 4U);
-  EXPECT_FALSE(nodes[0].ownership->table().holdings.begin()->second.will);
-}
-
-TEST(KeptDatagrams, PastTheirLimitAPileCountsWholeOrIsLeftOutWhole) {
-  for (const std::uint32_t last_of_old : {0U, 5U}) {
-    KeptDatagrams kept;
-    std::shared_ptr<KeptDatagram> unread;
-    for (std::uint32_t number = 1; number <= 20; ++number) {
-      const auto one = kept.add({{.number = number}, Time(1s * number)});
-      one->add({.key = Key(number), .counts = {1, 1}});
-      unread = number == 3 ? one : unread;
-    }
-    for (int piled = 0; piled < 10; ++piled) {
-      kept.pile_up_oldest();
-    }
-    KeptDatagrams::Decided decided;
-    kept.decide([&](const auto& one) { return one.mark.number > last_of_old ? Fate::kCounted : Fate::kOthers; },
-                decided);
-    ASSERT_EQ(decided.size(), 20);
-    const Fate of_pile = last_of_old == 0 ? Fate::kCounted : Fate::kLeftOut;
-    for (const auto& [fate, count] : decided) {
-      EXPECT_EQ(fate, raw(count.key) <= 10 ? of_pile : Fate::kCounted);
-    }
-    EXPECT_EQ(unread->self().fate, of_pile);
-  }
+  EXPECT_FALSE(nodes[0].ownership->table().holdings.front().will);
 }
 
 TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
-  const OwnerCut cut{Time(1s), Time(2s), {{7, {{7, 8, 9, 10}, Time(3s)}}}};
+  const OwnerCut cut{Time(1s), Time(2s), {{{7, 8, 9, 10}, Time(3s), 11}}};
   const OwnerTable table{
       {1, 2},
-      {{{Address::ipv4(1)}, {.holder = 3, .heir = 0, .cut = cut, .will = Will{3, {Time(4s), 5, {6, 6, UINT64_MAX}}}}},
-       {{Address::ipv6(1, 2), Address::ipv4(0)}, {.is_lent = true, .is_forced = true}}},
+      {{.senders = {{Address::ipv4(1)}},
+        .holder = 3,
+        .heir = 0,
+        .cut = cut,
+        .will = Will{3, {Time(4s), 5, {6, 6, UINT64_MAX}}}},
+       {.senders = {{Address::ipv6(1, 2), Address::ipv4(0)}, {Address::ipv4(2), Address::ipv4(0)}, {Address::ipv4(3)}},
+        .is_lent = true,
+        .is_forced = true,
+        .is_vacant = true}},
       {{3, 4}}};
   Cell cell{.history = ClusterId{5}};
   cell.value = table.encode(cell);
@@ -559,6 +628,11 @@ TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
   for (const char* const value : {"{", "[]", R"({"version":2})", R"({"version":1,"forcings":[],"routers":7})"}) {
     EXPECT_THROW(OwnerTable::decode({.value = value}), Error) << value;
   }
+  for (std::size_t size = 1; size < cell.value.size(); ++size) {
+    EXPECT_THROW(OwnerTable::decode({.value = cell.value.substr(0, size)}), Error) << size;
+  }
+  ++cell.value.front();
+  EXPECT_THROW(OwnerTable::decode(cell), Error);
 }
 
 TEST(OwnerTable, NamesTheOwnerThatEarlierReleasesStored) {
