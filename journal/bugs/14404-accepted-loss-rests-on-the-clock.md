@@ -19,7 +19,7 @@ An operator meets this only on new hosts whose clocks are behind the founding or
 
 The new generation is also past the founding, which the cluster file gives. That left a clock that is behind a later restore. So the command now sends its own clock and the generation of its folder's revision, and the new one is past those too.
 
-If the workstation's clock is behind the restore as well, and no node with a mark runs, a second `accept-loss` is still needed. The witnesses then meet a mark of a later generation than their own.
+A restore is dated a second ahead. If the workstation's clock is behind that as well, and no node with a mark runs, a second `accept-loss` is still needed. The witnesses then meet a mark of a later generation than their own.
 That is just what they would meet if their folders had missed a real later history, in which case they must stop.
 
 ## Test

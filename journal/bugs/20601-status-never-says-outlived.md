@@ -1,6 +1,6 @@
 # 20601. `status` never says that two witnesses have outlived a dead third
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -22,8 +22,8 @@ It was read in the code. The survivors' sentence begins with "Witness 2 does not
 
 ## Fix
 
-None.
+The line about the dead witness says that the other two have outlived it, once both survivors of its shard say so.
 
 ## Test
 
-`tests/open/cases/core/status_never_says_outlived.py`.
+`test_status_says_what_is_wrong_and_what_to_do` in tests/cluster/test_commands.py.

@@ -1,6 +1,6 @@
 # 20801. A rehearsed restore runs the unban script for the real cluster's bans
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -24,8 +24,12 @@ It was read in the code. The backup has the cell `ban-scripts`, which says that 
 
 ## Fix
 
-None. A restore that moves every node cannot tell a rehearsal from a real move, where these unbans are wanted. So it needs the operator's word before it runs any script.
+A restore that moves every node empties the cell `ban-scripts`, and prints the addresses that it had.
+
+The command cannot tell a rehearsal from a real move: old hosts that it cannot reach may be dead, or may run behind a firewall. So it takes the side that lifts nothing during a flood.
+The price is that after a real move the operator must run those unbans. The backup never knew of the bans that came after it, so the routers needed a look in any case.
+A rehearsal still runs the ban script for an order or a flood that it is given.
 
 ## Test
 
-`tests/open/cases/operations/rehearsal_lifts_real_bans.py` is expected to fail.
+`test_a_rehearsed_restore_runs_no_unban_script_for_the_real_clusters_bans`.

@@ -21,7 +21,11 @@ It was read in the code. `Coordinator::settle_restore` waits until every actor a
 
 ## Fix
 
-None. Either most actors should be enough, or the manual and `bans` should say that all are needed.
+Only the words are mended. `bans` no longer gives the two false causes, and the manual says that every actor is needed.
+
+To settle with most actors was weighed, and not built. An unban takes effect at one actor even while the others are down, and after a restore that actor's folder is its only record.
+The two that run cannot tell whether the dead one has such an unban. To go on would blackhole a host that the operator has freed, which `Orders.AfterARestoreAFolderThatMissedAnUnbanRevivesNoBan` forbids.
+That unban was never confirmed, so P11 alone would allow it, and this is a choice and not a proof. `tallycast ban --suspended` ends the wait.
 
 ## Test
 

@@ -119,7 +119,8 @@ std::string report_on(const Json& attack) {
   return table("<<", rows);
 }
 
-constexpr const char* kDoubtOfBans = "it is from an actor that is cut off from the witnesses, or waits for another actor after a restore";
+constexpr const char* kDoubtOfBans =
+    "it is from an actor that is cut off from the witnesses, or waits for another actor after a restore";
 constexpr const char* kDoubtOfAttacks = "an actor that may know of more attacks does not answer";
 
 std::string doubt_in(const Json& answer, const char* cause) {
@@ -177,11 +178,12 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
   }
   std::string text = rows.size() == 1 ? "No bans.\n" : table("<<<<<", rows);
   for (const Json& ban : answer.at("suspended")) {
-    text += fmt::format("The ban of {} is suspended, as {}. It {}ends {}, and was ordered by {}.\n",
-                        ban.at("prefix").get<std::string>(),
-                        ban.at("cause") == "restore" ? "it may have been lifted before a restore" : "the rules forbid it",
-                        ban.contains("response") ? fmt::format("has the response {}, ", ban.value("response", "")) : "",
-                        time_or(ban, "ends", "when unbanned"), describe_author(ban));
+    text +=
+        fmt::format("The ban of {} is suspended, as {}. It {}ends {}, and was ordered by {}.\n",
+                    ban.at("prefix").get<std::string>(),
+                    ban.at("cause") == "restore" ? "it may have been lifted before a restore" : "the rules forbid it",
+                    ban.contains("response") ? fmt::format("has the response {}, ", ban.value("response", "")) : "",
+                    time_or(ban, "ends", "when unbanned"), describe_author(ban));
   }
   for (const Json& it : answer.at("exemptions")) {
     text += fmt::format("{} is exempt until {}{}.\n", it.at("prefix").get<std::string>(),

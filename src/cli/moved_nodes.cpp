@@ -35,12 +35,15 @@ Cut::NamedCell* cell_named(Cut& cut, std::string_view name) {
 void disown_scripts(Cut& cut) {
   Cut::NamedCell* const cell = cell_named(cut, detector::kScriptsCell);
   std::set<std::string> banned;
-  for (const auto& entry : detector::scripts_in(cell == nullptr ? "" : detector::text_of(std::exchange(cell->value, {})))) {
+  for (const auto& entry :
+       detector::scripts_in(cell == nullptr ? "" : detector::text_of(std::exchange(cell->value, {})))) {
     banned.insert(entry.script.target.prefix.value().to_string());
   }
   if (!banned.empty()) {
-    tell("Every node moves, so none runs the unban script for what the old hosts had banned. Unless this is a "
-         "rehearsal, run it yourself for: {}\n", fmt::join(banned, " "));
+    tell(
+        "Every node moves, so none runs the unban script for what the old hosts had banned. Unless this is a "
+        "rehearsal, run it yourself for: {}\n",
+        fmt::join(banned, " "));
   }
 }
 

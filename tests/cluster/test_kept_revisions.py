@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 
 from harness import A, Cluster, Node, eventually
 from hosted import await_problem, await_ready
@@ -9,6 +10,8 @@ from test_actors import HOST, HOST_V6, Outputs
 from test_apply import LOGGED, Desk, await_flag, revision
 from test_revoked_tokens import answer, revoke, site, start, stop, takers  # noqa: F401
 from test_rules import rules
+
+LONGER_THAN_A_NEW_ACTOR_WAITS_S = 8
 
 
 def moved(node, folder, url, *more):
@@ -71,7 +74,8 @@ def test_a_rehearsed_restore_saves_by_itself_and_leaves_the_real_cluster_alone(u
 
 def test_a_rehearsed_restore_runs_no_unban_script_for_the_real_clusters_bans(up, tmp_path):
     outputs = Outputs(tmp_path)
-    cluster = up(replicas=1, rules=rules(f'[actions.script]\npath = "{outputs.script}"\n'))
+    cluster = up(replicas=1)
+    (cluster.dir / "rules.toml").write_text(rules(f'[actions.script]\npath = "{outputs.script}"\n'))
     cluster.run("apply")
     cluster.run("ban", HOST)
     eventually(lambda: outputs.told() and cluster.replicas[0].metric("actions_backed_up"))
@@ -86,6 +90,7 @@ def test_a_rehearsed_restore_runs_no_unban_script_for_the_real_clusters_bans(up,
     await_ready(nodes)
     eventually(spare.run, "ban", HOST_V6)
     eventually(lambda: "2001:db8::7 ban" in outputs.told())
+    time.sleep(LONGER_THAN_A_NEW_ACTOR_WAITS_S)
     assert "192.0.2.7 unban" not in outputs.told() and f"run it yourself for: {HOST}" in said
 
 

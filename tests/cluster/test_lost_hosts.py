@@ -25,6 +25,9 @@ def test_an_accepted_loss_follows_a_restore_though_the_new_hosts_clocks_are_behi
     eventually(lambda: time.time() > founded + 2)
     site.run("restore", tmp_path / "backup")
     save(site, {LOW: (10, 1)})
+    # A restore is dated a second ahead, and this host's clock must not be behind it too.
+    restored = site.witnesses[0].get("/v1/status")["history"]["generation"]
+    eventually(lambda: time.time() > restored)
     site.stop()
     for witness in site.witnesses:
         shutil.rmtree(witness.data_dir)

@@ -9,8 +9,6 @@
 namespace tallycast::detector {
 namespace {
 
-constexpr std::string_view kCellName = "ban-scripts";
-
 template <std::uint8_t Version>
 struct StoredEntry {
   std::uint16_t host = 0;
@@ -56,6 +54,13 @@ std::string value_of(const ScriptLogStore::Entries& entries) {
 }
 
 }  // namespace
+
+std::vector<ScriptLog::Entry> scripts_in(std::string_view value) {
+  if (value.empty()) {
+    return {};
+  }
+  return value.starts_with('\1') ? entries_in<1>(value) : entries_in<2>(value);
+}
 
 OutputRecord ScriptLog::Entry::added_to(const OutputRecord* known) const {
   // The script may never have started, so a ban that is still due is run again, unless another host has run it.
@@ -116,10 +121,7 @@ Time ScriptLog::next_due(Time now) const {
 std::optional<ScriptLogStore::Entries> ScriptLogStore::exchange(const std::optional<Entries>& own) {
   Entries entries;
   const auto replace = [&](const Cell& cell) -> std::optional<std::string> {
-    entries.clear();
-    if (!cell.value.empty()) {
-      entries = cell.value.starts_with('\1') ? entries_in<1>(cell.value) : entries_in<2>(cell.value);
-    }
+    entries = scripts_in(cell.value);
     if (!own || (own->empty() && entries.empty())) {
       return std::nullopt;
     }
@@ -129,7 +131,7 @@ std::optional<ScriptLogStore::Entries> ScriptLogStore::exchange(const std::optio
     std::string value = value_of(entries);
     return value == cell.value ? std::nullopt : std::optional(std::move(value));
   };
-  std::optional<Cell> cell = cells_->update(kCellName, cached_, replace, kRegisterLimit);
+  std::optional<Cell> cell = cells_->update(kScriptsCell, cached_, replace, kRegisterLimit);
   if (!cell) {
     return std::nullopt;
   }

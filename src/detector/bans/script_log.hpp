@@ -66,6 +66,10 @@ class ScriptLog {
   std::uint64_t saved_ = 0;
 };
 
+inline constexpr std::string_view kScriptsCell = "ban-scripts";
+/// From that cell's value. Throws Error if it cannot be read.
+std::vector<ScriptLog::Entry> scripts_in(std::string_view value);
+
 /// The whole log, in the register.
 class ScriptLogStore {
  public:

@@ -36,10 +36,13 @@ std::string consequence(Role role, std::size_t out, std::size_t all, bool saves,
       if (out > 1) {
         return "Nothing is saved and answers are stale until all three run.";
       }
-      return fmt::format("{}. If its host or disk is lost, an empty data folder will do.",
-                         is_outlived ? "The other two have outlived it: either may restart, but saving needs both"
-                         : saves     ? "Updates are still saved, but restart no other witness until it is back"
-                                     : "Restart no other witness until it is back");
+      if (is_outlived) {
+        return "The other two have outlived it: either may restart, but saving needs both. If its host or disk is "
+               "lost, an empty data folder will do.";
+      }
+      return fmt::format(
+          "{} no other witness until it is back. If its host or disk is lost, an empty data folder will do.",
+          saves ? "Updates are still saved, but restart" : "Restart");
     case Role::kAggregator:
       return out < all ? "The others send the rates."
                        : fmt::format("With none left, no flood is flagged.{}", saves ? " Counts are still saved." : "");
@@ -126,7 +129,8 @@ class Complaints {
       const auto [role, shard] = place;
       const std::size_t all = cluster.nodes(role).size() / (shard ? cluster.shards : 1);
       problems.push_back(fmt::format("{}: No answer. {}{} To start it: tallycast {} --cluster FILE --id {}",
-                                     list(nodes, cluster), consequence(role, out_.count(place), all, saves(shard), is_outlived(shard)),
+                                     list(nodes, cluster),
+                                     consequence(role, out_.count(place), all, saves(shard), is_outlived(shard)),
                                      shard ? " Other shards are not affected." : "", name_of(role), nodes.front().id));
     }
     for (const auto& [text, nodes] : notes_) {
