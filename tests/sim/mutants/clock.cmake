@@ -16,6 +16,7 @@ mutant(any_era ARecordingRaisesNothingAfterTheWholeClusterHasRestarted P8 fast/l
        "!ended ||" "")
 mutant(step_hidden_by_lapse ClocksThatAllStepBackRaiseNoFalseFlag P8 fast/lane/node_time.cpp "last_held_ = after;" "")
 mutant(waits_are_path AReplicaThatStartsWhileItsSwitchIsShortOfCpuRaisesNoFlag P8 fast/signal/peer_clock.cpp "? welcome.held : 0s" "? 0s : 0s")
+edit(waits_are_path fast/signal/peer_clock.cpp "kFewSamples = 8" "kFewSamples = 0")
 mutant(keeper_takes_any_time ASwitchThatReturnsBehindAQueueLeavesNoDeafReplicaBehind P8 fast/lane/node_time.cpp "time.term == 0 ||" "true ||")
 mutant(keepers_agree AReplicaThatFollowsAnotherKeeperRaisesNoFlagAndIsReported P8 fast/meter/reception.cpp " + parted" " + (0 * parted)")
 mutant(errors_not_allowed_for AStepThatNoErrorForetoldRaisesNoFlag P8 fast/meter/sector.cpp "std::max(piece.misdated, harmless)" "harmless")

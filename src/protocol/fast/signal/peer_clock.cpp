@@ -1,5 +1,8 @@
 #include "protocol/fast/signal/peer_clock.hpp"
 
+#include <tuple>
+#include <utility>
+
 namespace tallycast {
 namespace {
 
@@ -14,6 +17,7 @@ constexpr Duration kLongestPath = 300ms;
 constexpr double kWander = 15e-6;
 /// What P8 allows for a path's two directions, halved. A synchronised clock may be off by as much.
 constexpr Duration kAssumed = 1ms;
+constexpr unsigned kFewSamples = 8;
 
 }  // namespace
 
@@ -27,7 +31,9 @@ void PeerClock::sample(const FastWelcome& welcome, const HostClock& own, Time no
   if (welcome.epoch != epoch_ ||
       std::chrono::abs(sample.offset - expected.offset) > half + expected.error + expected.span) {
     const Duration least = epoch_ == Epoch{} ? half : least_half(sample);
+    const auto few = std::pair(second_least_, samples_);
     *this = {};
+    std::tie(second_least_, samples_) = few;
     least_before_ = least;
     epoch_ = welcome.epoch;
     quickest_ = {sample, best_ = sample};
@@ -39,6 +45,11 @@ void PeerClock::sample(const FastWelcome& welcome, const HostClock& own, Time no
     least_before_ = Duration::max();
     doubt_ += kWander;
   }
+  if (samples_ > 0) {
+    second_least_ =
+        std::min(second_least_, std::max(half, std::min({quickest_[0].half, quickest_[1].half, least_before_})));
+  }
+  samples_ = std::min(samples_ + 1, kFewSamples);
   measure_rate(sample);
   queue_ = 2 * (half - least_half(sample));
   quickest_[1] = half < quickest_[1].half ? sample : quickest_[1];
@@ -69,7 +80,11 @@ void PeerClock::measure_rate(const Sample& sample) {
 }
 
 ClockLine PeerClock::line_of(const Sample& sample, Time now) const {
-  const Duration least = least_half(sample);
+  Duration least = least_half(sample);
+  // Among few round trips, the quickest may have had as much of a queue as the next had more.
+  if (const Duration doubted = std::min(least, second_least_ - least); samples_ < kFewSamples && doubted > kAssumed) {
+    least -= doubted;
+  }
   return ClockLine{sample.at, sample.offset, sample.half - least, least, rate_, doubt_}.moved_to(now);
 }
 

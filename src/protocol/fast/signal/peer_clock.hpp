@@ -55,6 +55,9 @@ class PeerClock {
   Time period_began_;
   /// The path outlives a run of the switch, so for one period its least half from before still counts.
   Duration least_before_ = Duration::max();
+  /// The second least half since the switch first answered, and how many there have been, up to a few.
+  Duration second_least_ = Duration::max();
+  unsigned samples_ = 0;
   Duration queue_{};
   double rate_ = 0;
   double doubt_ = kMostDrift;
