@@ -17,7 +17,7 @@ The replicas did not call themselves healthy. The benchmark left out a weakness 
 
 ## Fix
 
-The benchmark now records all that a scrape would see. Such a host still misses floods, and a node that gets no core says nothing ([12201](12201-starved-node-shows-no-weakness.md)).
+The benchmark now records all that a scrape would see. A node's claim of sight now expires with the list that proves it. Such a host still misses floods, and a node that gets no core says nothing ([12201](12201-starved-node-shows-no-weakness.md)).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 12201. A node on a full host showed no weakness in time
 
-Status: open
+Status: fixed, as far as a node can answer
 
 ## Found by
 
@@ -23,9 +23,12 @@ A thread in real time could have told the benchmark of each stall in time, but n
 What is left: where ordinary threads run only once a second, 2 s cannot be assured. With only the priorities changed, a carpet on `world` left 1 of 6 misses unreported.
 The counts above were also too high, because the benchmark [left out reports that were still being shown](../when-cores-are-taken.md#blindness). Without that error, three runs that had a fifth of their cores left 7 of 324 misses unreported, where a node answered nothing for 3 s.
 
+A node could also claim sight falsely, since a list could be 1.5 s old when a report used it, and the report 1.5 s old when it was given out. A report now bears the date of its list. Whoever asks for it 1.9 s after that date is told that the node is blind.
+And a node that had no list yet claimed sight for its first 1.5 s. It is now not ready until it has one. A node with no core still cannot answer at all, and the manual says to take that for blindness. No starved run was made with this.
+
 ## Test
 
-`Monitor.ANodeThatStandsStillIsBlindWithinTwoSecondsAndUntilItGoesOn` has the lapse. The priorities have only the benchmark.
+`Monitor.ANodeThatStandsStillIsBlindWithinTwoSecondsAndUntilItGoesOn` has the lapse, and `Monitor.ANewReportClaimsNoSightOnAnOldProof` the date. The priorities have only the benchmark.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 12202. A replica that was cut off was called stalled
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -13,12 +13,14 @@ Each report asks a witness for its freshness, and waits about a second if none a
 ## Fix
 
 The pause counts from the start of the last report. The weaknesses are read after that wait.
-In one more run, on a disturbed host, `stalled` showed 5 times, all in the first 3 s of the cut. It would end if a report did not wait for a witness.
+In one more run, on a disturbed host, `stalled` showed 5 times, all in the first 3 s of the cut.
+
+Now another thread asks the witness. A report waits 700 ms for that at most, and then gives the last answer with its present age.
 
 ## Test
 
-None, since it would assert a speed on real threads. `world-faults` lists each weakness that was shown.
+`Monitor.ReportsGoOnWhileNoWitnessAnswers`. `world-faults` was not run again.
 
 ## Cost
 
-None.
+One more thread at each replica.

@@ -92,8 +92,7 @@ void Detection::apply(Configuration next) {
 }
 
 void Detection::add_to(NodeReport& report, const Coarseness& of_inputs) const {
-  // It may wait for a witness, and the weaknesses must not age meanwhile.
-  report.freshness = host_.freshness ? std::optional(host_.freshness()) : std::nullopt;
+  report.ask_freshness = host_.freshness;
   const auto current = configuration();
   const auto name = [known = roster_->get()](const std::vector<std::uint16_t>& replicas) {
     std::vector<NodeName> nodes;

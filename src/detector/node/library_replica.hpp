@@ -27,7 +27,7 @@ class LibraryReplica final : public NodeService {
     NodeStatus status = replica_.status();
     counts_.add_weakness(status);
     NodeReport report = limits_.report(std::move(status));
-    report.freshness = counts_.freshness();
+    report.ask_freshness = [this] { return counts_.freshness(); };
     return report;
   }
   void poll() override { limits_.poll(); }

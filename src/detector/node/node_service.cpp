@@ -285,7 +285,9 @@ class RunningNode {
     };
     routes["/v1/status"].handle = [this](const Request& request) {
       request.allow_only({});
-      return with_standing(to_json(report()));
+      NodeReport now = report();
+      now.freshness = now.ask_freshness ? std::optional(now.ask_freshness()) : std::nullopt;
+      return with_standing(to_json(now));
     };
     routes["/v1/reload"] = {Method::kPost, [this](const Request& request) {
                               request.allow_only({});

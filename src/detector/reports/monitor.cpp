@@ -17,6 +17,8 @@ constexpr Duration kIdlePace = 500ms;
 constexpr Duration kReportLasts = 1500ms;
 /// A report may rest on a list that was old already.
 constexpr Duration kProofLasts = 1900ms;
+/// Longer than the round trip to the farthest witness, and short enough for the next report to be in time.
+constexpr Duration kWaitForFreshness = 700ms;
 constexpr std::string_view kStalled = "stalled";
 
 NodeReport as_stalled(NodeReport report) {
@@ -66,8 +68,45 @@ bool Monitor::is_stuck() const {
   return Clock::now() - taken_ >= kStuck;
 }
 
+Freshness Monitor::freshness(const std::function<Freshness()>& ask) {
+  if (!asker_.joinable()) {
+    asker_ = std::jthread([this](const std::stop_token& stop) { answer(stop); });
+  }
+  std::unique_lock lock(mutex_);
+  if (!asking_) {
+    asking_ = ask;
+    asked_ = Clock::now();
+    asking_changed_.notify_all();
+  }
+  if (asking_changed_.wait_for(lock, asked_ + kWaitForFreshness - Clock::now(), [this] { return !asking_; })) {
+    return answer_;
+  }
+  Freshness last = answer_;
+  last.fresh = false;
+  last.age = last.age ? std::optional(*last.age + (Clock::now() - answered_)) : std::nullopt;
+  return last;
+}
+
+void Monitor::answer(const std::stop_token& stop) {
+  prefer_this_thread(Urgency::kSwitch);
+  set_time_slice(kSliceOfReports);
+  for (std::unique_lock lock(mutex_); asking_changed_.wait(lock, stop, [this] { return asking_ != nullptr; });) {
+    lock.unlock();
+    Freshness answer = asking_();
+    lock.lock();
+    answer_ = std::move(answer);
+    answered_ = Clock::now();
+    asking_ = nullptr;
+    asking_changed_.notify_all();
+  }
+}
+
 bool Monitor::sample() {
   auto report = std::make_shared<NodeReport>(report_());
+  const Time made = Clock::now();
+  if (report->ask_freshness) {
+    report->freshness = freshness(std::exchange(report->ask_freshness, nullptr));
+  }
   // Only this thread changes `expires_`. Nobody may have asked during a stall, and floods may have passed in it.
   const Time now = Clock::now();
   stalled_at_ = ready_ && now >= expires_ ? now : stalled_at_;
@@ -79,7 +118,7 @@ bool Monitor::sample() {
     const std::scoped_lock lock(mutex_);
     latest_ = report;
     taken_ = now;
-    expires_ = std::min(now + kReportLasts, std::min(report->proved_to, now) + kProofLasts);
+    expires_ = std::min(now + kReportLasts, std::min(report->proved_to, made) + kProofLasts);
     is_wanted_ = false;
     changed_.notify_all();
   }
@@ -101,7 +140,6 @@ void Monitor::run(const std::stop_token& stop) {
   prefer_this_thread(Urgency::kSwitch);
   set_time_slice(kSliceOfReports);
   while (!stop.stop_requested()) {
-    // A replica that is cut off waits a second for its witnesses in each report, and is not stalled for that.
     const Time began = Clock::now();
     const Duration pace = sample()
                               ? std::max(std::min(began + kIdlePace, expires_ - kIdlePace) - Clock::now(), kReadyPace)

@@ -41,6 +41,9 @@ class Monitor {
   /// Returns whether the node is ready.
   bool sample();
   void run(const std::stop_token& stop);
+  /// Has the other thread call it. If that takes too long, it gives the last answer with its present age.
+  Freshness freshness(const std::function<Freshness()>& ask);
+  void answer(const std::stop_token& stop);
 
   NodeName name_;
   std::function<NodeReport()> report_;
@@ -53,6 +56,13 @@ class Monitor {
   Time expires_;
   std::optional<Time> stalled_at_;
   mutable bool is_wanted_ = false;
+  /// Empty unless a call is under way.
+  std::function<Freshness()> asking_;
+  std::condition_variable_any asking_changed_;
+  Time asked_;
+  Freshness answer_;
+  Time answered_;
+  std::jthread asker_;
   std::jthread thread_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -52,6 +53,8 @@ struct NodeReport {
   std::optional<std::size_t> shard;
   /// The rest is for replicas and aggregators.
   std::optional<Freshness> freshness;
+  /// If set, it gives that. It may wait a second for a witness, which must not hold up the rest.
+  std::function<Freshness()> ask_freshness;
   std::optional<Loaded> loaded;
   /// It has a detector, so the next four apply.
   bool detects = false;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
+
 namespace tallycast::detector {
 namespace {
 
@@ -37,6 +39,31 @@ TEST(Monitor, ANewReportClaimsNoSightOnAnOldProof) {
     return NodeReport{.status = {.ready = true}, .detects = true, .sure = Rate{1e9}, .proved_to = Clock::now() - 2s};
   });
   EXPECT_EQ(detection_json(*monitor.latest()).at("state"), "blind");
+}
+
+TEST(Monitor, ReportsGoOnWhileNoWitnessAnswers) {
+  std::mutex witness;
+  std::atomic<int> reports = 0;
+  const Monitor monitor({Role::kReplica, 0}, [&] {
+    ++reports;
+    return NodeReport{.status = {.ready = true}, .ask_freshness = [&witness] {
+                        const std::scoped_lock held(witness);
+                        return Freshness{.fresh = true};
+                      }};
+  });
+  const auto await = [&](bool is_fresh) {
+    const int before = reports;
+    for (const Time limit = Clock::now() + 60s;
+         reports < before + 3 || monitor.latest()->freshness.value().fresh != is_fresh;) {
+      ASSERT_LT(Clock::now(), limit);
+      std::this_thread::sleep_for(10ms);
+    }
+  };
+  {
+    const std::scoped_lock held(witness);
+    await(false);
+  }
+  await(true);
 }
 
 }  // namespace
