@@ -17,6 +17,9 @@ class Gate {
   /// limit allows in one interval, and a quarter of what it allows in a window.
   static constexpr int kLeakedPart = 16;
 
+  /// While evidence is short of room, that part is this.
+  static constexpr int kLeakedPartInCrowd = 2;
+
   /// No two of its keys differ only in the low `skipped_bits`.
   explicit Gate(std::uint32_t keys, unsigned skipped_bits = 0)
       : skipped_bits_(skipped_bits),
@@ -24,8 +27,8 @@ class Gate {
 
   void prefetch(Key key) const { __builtin_prefetch(&bucket_of(key), 1); }
   /// For counts that are `share` of what the key's limit allows in one window.
-  bool passes(Key key, float share, Duration window, Duration interval, Time now) {
-    return overflows(key, window * (double{share} * kLeakedPart), interval + (window * kLeakedPart / 4), now);
+  bool passes(Key key, float share, Duration window, Duration interval, Time now, int part = kLeakedPart) {
+    return overflows(key, window * (double{share} * part), interval + (window * part / 4), now);
   }
   /// Pours in what takes the time of `load` to leak out, unless the bucket would then hold more than `depth`.
   bool overflows(Key key, std::chrono::duration<double> load, Duration depth, Time now) {

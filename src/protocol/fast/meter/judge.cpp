@@ -35,6 +35,8 @@ constexpr float kChanceInWindow = 0.05F;
 constexpr float kMostLoss = 0.9F;
 /// A proof is this many times as large as a track.
 constexpr std::size_t kTracksOfProof = 4;
+/// A crowded gate takes up to half an interval at the limit from a flood, which then needs to be a third larger.
+constexpr float kFloorOfRations = 0.8F;
 /// Of the limit, from Inexact::level.
 constexpr float kLeakedPart = 3;
 
@@ -78,13 +80,24 @@ void Judge::make_room(auto& map, std::size_t most, Subject subject) {
 }
 
 Inexact& Judge::expect_evidence(Subject subject, const Profile& profile) {
+  const std::uint64_t dropped = dropped_;
   make_room(inexact_, max_tracks_ / kTracksOfProof, subject);
+  evidence_floor_ = dropped_ != dropped ? std::max(evidence_floor_, floor_) : evidence_floor_;
   Inexact& inexact = inexact_[subject];
   if (!inexact.proof) {
     inexact.level = kWarm;
     inexact.proof = std::make_unique<InexactProof>(profile.limit.window);
   }
   return inexact;
+}
+
+bool Judge::rations_evidence(Time until) {
+  if (inexact_.size() <= max_tracks_ / kTracksOfProof / 2) {
+    return false;
+  }
+  evidence_floor_ = std::max(evidence_floor_, kFloorOfRations);
+  evidence_lacks_until_ = std::max(evidence_lacks_until_, until);
+  return true;
 }
 
 bool Judge::add_evidence(Subject subject, const Profile& profile, DatedCounts record, const Piece& piece, bool in_cells,
@@ -345,7 +358,8 @@ void Judge::begin_round(float unseen, std::vector<LossyIngress> lossy, bool prom
   map_->size() > 1 ? rest_by_dates(now) : rest_by_rounds(now);
   const bool has_room = std::max(listing_.subjects().size(), suspects_.size()) < max_tracks_ / 2;
   floor_ = has_room ? kUsualFloor : std::max(floor_ * kFloorKept, kUsualFloor);
-  listing_.note({.floor = floor_});
+  evidence_floor_ = now < evidence_lacks_until_ ? evidence_floor_ : 0;
+  listing_.note({.floor = std::max(floor_, evidence_floor_)});
 }
 
 void Judge::end_round() {

@@ -49,6 +49,9 @@ class Judge {
 
   /// From here on the subject's records are kept as evidence.
   Inexact& expect_evidence(Subject subject, const Profile& profile);
+  /// Whether the gate must keep out all but the larger keys. That is then reported until the counts of this time,
+  /// which are expected to go on `until`, no longer matter.
+  bool rations_evidence(Time until);
   [[nodiscard]] bool takes_evidence() const { return !inexact_.empty(); }
   /// For each record, whether or not it is `in_cells`. True if review_evidence must be called in the next round.
   bool add_evidence(Subject subject, const Profile& profile, DatedCounts record, const Piece& piece, bool in_cells,
@@ -116,6 +119,9 @@ class Judge {
   bool has_common_keys_;
   /// Nothing under this share of its limit is listed. It rises when there is no room.
   float floor_ = kRateFloor;
+  /// The floor that is stated while some evidence has been kept out or dropped, and until when.
+  float evidence_floor_ = 0;
+  Time evidence_lacks_until_ = kLongAgo;
   float unseen_ = 0;
   std::vector<LossyIngress> lossy_;
   std::uint64_t rounds_ = 0;

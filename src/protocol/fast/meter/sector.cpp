@@ -305,6 +305,11 @@ void Sector::add_evidence(const Cells& cells, const Piece& piece, std::span<cons
     gate_.prefetch(piece.slice[index].key());
   }
   const bool in_cells = cells.can_hold(piece.slice);
+  // In a crowd, a short flow must not overflow the bucket that a harmless long one has filled.
+  longest_interval_.note(std::max(interval, kBin), now, interval);
+  const bool is_crowded = interval > Duration{} && judge_.rations_evidence(coarse_until(piece.slice, now));
+  const Duration depth = is_crowded ? longest_interval_.worst(now) : interval;
+  const int part = is_crowded ? Gate::kLeakedPartInCrowd : Gate::kLeakedPart;
   for (std::size_t index = 0; index < piece.slice.size(); ++index) {
     const DatedCounts record = piece.slice[index];
     const auto [subject, profile] = identify(record.key());
@@ -312,7 +317,7 @@ void Sector::add_evidence(const Cells& cells, const Piece& piece, std::span<cons
       continue;
     }
     if (interval > Duration{} &&
-        gate_.passes(record.key(), profile->scale.share(Amount::of(record)), cells.window(), interval, now)) {
+        gate_.passes(record.key(), profile->scale.share(Amount::of(record)), cells.window(), depth, now, part)) {
       judge_.expect_evidence(subject, *profile);
     }
     if (judge_.add_evidence(subject, *profile, record, piece, in_cells, {.publisher = ingresses[index], .now = now})) {

@@ -146,6 +146,7 @@ class alignas(64) Sector {
   std::unique_ptr<Gauges> gauges_;
   std::uint32_t keys_;
   Gate gate_;
+  Trouble longest_interval_;
   Time shed_until_ = kLongAgo;
   /// Of this round and of the last.
   std::vector<Warm> warm_;
