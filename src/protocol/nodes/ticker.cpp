@@ -79,7 +79,7 @@ TargetSignaller& Ticker::targets(Time now) {
 void Ticker::add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes) {
   // The heavy keys of a long backlog would pile up, and could be in no rate.
   const bool is_too_old = began_ != kNever && passed.to != Time{} && passed.to < began_ - timers::kTooOld;
-  if (replica_ != nullptr && is_too_old && lanes == Lanes::kBoth && adds.size() > kMostOfLightTick) {
+  if (replica_ != nullptr && is_too_old && lanes != Lanes::kFastOnly && adds.size() > kMostOfLightTick) {
     hold_all(*replica_, variable, adds);
     signaller_.note_omitted(variable);
     host_->on_long_tick();

@@ -249,7 +249,7 @@ void Signaller::end_tick(const Ways& ways, Time now) {
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
     Variable& variable = variables_[index];
     if (busy > 0 && is_busy(variable, ticks_)) {
-      const std::span<const Entry> entries = variable.counts.finish(date.grid);
+      const std::span<const Entry> entries = variable.counts.finish(date.grid, variable.sampling > 1);
       if (variable.counts.dating().omits) {
         variable.omits_until = ticks_ + kTicksRepeated;
       }
@@ -285,6 +285,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   const auto is_named = [&names](const Record& one) { return names.of(DatedCounts(one.word).key()) != 0; };
   const auto named = static_cast<std::size_t>(names.empty() ? 0 : std::ranges::count_if(records_, is_named));
   std::span<Record> rest(records_);
+  is_mixed_ = variable.counts.dating().is_mixed;
   signal_.rank = 0;
   signal_.tick.sampling = variable.sampling;
   signal_.tick.largest_sample =
@@ -454,7 +455,8 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
   };
   records_.clear();
   for (const Choice::Ranked& one : chosen) {
-    if (const auto [bins, newest] = variable.counts.bins_if_lone(one.position); bins == 1 && one.weight > 0) {
+    if (const TickCounts::Bins bins = variable.counts.bins_if_lone(one.position); bins.is_plain() && one.weight > 0) {
+      const std::size_t newest = bins.newest;
       const auto& [key, counts] = entries[one.position];
       const std::size_t back = newest % kBinsInSlice;
       most_bins = std::max(most_bins, newest - back + kBinsInSlice);
@@ -531,9 +533,10 @@ void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNam
       Writer write(records);
       write_label(write, targets_->targets[place_of(DatedCounts(taken[at].word).key())]);
     }
-    slices.push_back({newest_bin_ + 1 - taken[begin].slice.newest - kBinsInSlice,
-                      Bytes(records).subspan(begin * DatedCounts::kBytes, (end - begin) * DatedCounts::kBytes),
-                      taken[begin].slice.count, Bytes(records).subspan(labels)});
+    const auto [bins, newest] = taken[begin].slice;
+    slices.push_back({newest_bin_ + 1 - (newest % TickCounts::Bins::kOfSamples) - kBinsInSlice,
+                      Bytes(records).subspan(begin * DatedCounts::kBytes, (end - begin) * DatedCounts::kBytes), bins,
+                      Bytes(records).subspan(labels), is_mixed_ && newest < TickCounts::Bins::kOfSamples});
   }
 }
 

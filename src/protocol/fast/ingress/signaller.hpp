@@ -162,6 +162,7 @@ class Signaller {
   /// Scratch space, kept for the sake of its memory.
   Signal signal_;
   Topic mark_{};
+  bool is_mixed_ = false;
   Choice choice_;
   Selector selector_;
   Sieve sieve_;

@@ -55,7 +55,7 @@ void TargetSignaller::collect(Time now) {
   const auto hand_over = [&](const TargetAdder::Mark& next) {
     if (!entries_.empty()) {
       signaller_.note_sampled(0, mark.sampling, mark.largest_sample);
-      signaller_.add(0, entries_, mark.passed);
+      signaller_.add(0, entries_, mark.passed, mark.sampling > 1 ? Lanes::kBoth : Lanes::kUnsampled);
       entries_.clear();
     }
     mark = next;

@@ -91,15 +91,16 @@ void TickCounts::thin(Sieve& sieve, const KeyLimits& limits, const Sieve::Terms&
   kept_ = adds_.size();
 }
 
-std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
-  dating_ = {};
+std::span<const Entry> TickCounts::finish(const BinGrid& grid, bool has_samples) {
+  dating_ = {.is_mixed = has_samples && std::ranges::count(runs_, Lanes::kUnsampled, &Run::lanes) > 0};
   intervals_.clear();
   for (Run& run : runs_) {
     run.bins = bins_of(run.passed, grid);
+    run.bins.newest |= dating_.is_mixed && run.lanes != Lanes::kUnsampled ? Bins::kOfSamples : 0;
     run.bit = run.bins.count == 1 && run.bins.newest < 32 ? 1U << run.bins.newest : UINT32_MAX;
     dating_.omits = dating_.omits || (run.bins.count == 0 && run.passed.to != Time{});
-    if (run.bins.count > 1) {
-      dating_.longest = std::max(dating_.longest, run.passed.to - run.passed.from);
+    if (run.bins.count > 0 && !run.bins.is_plain()) {
+      dating_.longest = std::max(dating_.longest, run.bins.count > 1 ? run.passed.to - run.passed.from : Duration{});
       intervals_.push_back(run.bins);
     }
   }
@@ -142,7 +143,7 @@ TickCounts::Split TickCounts::split(std::size_t nth) {
   std::fill_n(bins_.begin(), std::exchange(used_bins_, 0), Amount{});
   across_bins_.clear();
   const auto place_of = [this](Bins bins) -> Amount& {
-    if (bins.count == 1) [[likely]] {
+    if (bins.is_plain()) [[likely]] {
       used_bins_ = std::max<std::size_t>(used_bins_, bins.newest + 1);
       return bins_[bins.newest];
     }

@@ -16,8 +16,9 @@
 
 namespace tallycast {
 
-/// The counts of Variable::publish reach the exact lane by themselves.
-enum class Lanes : bool { kBoth, kFastOnly };
+/// The counts of Variable::publish reach the exact lane by themselves. kUnsampled is kBoth, for counts that are never
+/// estimates, whatever else their tick has.
+enum class Lanes : std::uint8_t { kBoth, kFastOnly, kUnsampled };
 
 /// How a tick's end lies among the bins of the common clock.
 struct BinGrid {
@@ -41,8 +42,13 @@ class TickCounts {
   };
   /// Bins in a row. They count back from the tick's newest.
   struct Bins {
+    /// Added to `newest` for the estimates of a tick that has unsampled counts too. They are kept apart like intervals.
+    static constexpr std::uint16_t kOfSamples = 1U << 15U;
+
     std::uint16_t count = 0;
     std::uint16_t newest = 0;
+
+    [[nodiscard]] bool is_plain() const { return count == 1 && newest < kOfSamples; }
     friend auto operator<=>(const Bins&, const Bins&) = default;
   };
   /// What one key had.
@@ -69,6 +75,8 @@ class TickCounts {
     std::size_t intervals = 0;
     /// Some counts have times, and yet can be in no rate.
     bool omits = false;
+    /// The tick has samples, but only where its Bins say so.
+    bool is_mixed = false;
   };
 
   /// Takes counts for the exact lane, in no order.
@@ -105,7 +113,7 @@ class TickCounts {
   [[nodiscard]] float most_lacking(float cut) const { return thinned_before_ + std::max(thinned_last_, cut); }
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
-  std::span<const Entry> finish(const BinGrid& grid);
+  std::span<const Entry> finish(const BinGrid& grid, bool has_samples = false);
   /// The bins of the nth of those, if it is one add, and otherwise none. It is far cheaper than split().
   [[nodiscard]] Bins bins_if_lone(std::size_t nth) const {
     const std::span words = adds_.of_sum(nth);
@@ -140,7 +148,7 @@ class TickCounts {
   [[nodiscard]] bool has_fast_only() const { return std::ranges::count(runs_, Lanes::kFastOnly, &Run::lanes) > 0; }
   /// Whether the exact lane is to get it from here.
   [[nodiscard]] bool is_exact(AddWords::Word word) const {
-    return raw(AddWords::key_of(word)) < keys_ && runs_[adds_.open(word).tag].lanes == Lanes::kBoth;
+    return raw(AddWords::key_of(word)) < keys_ && runs_[adds_.open(word).tag].lanes != Lanes::kFastOnly;
   }
 
   std::uint32_t keys_;

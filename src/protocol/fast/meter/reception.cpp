@@ -308,14 +308,15 @@ void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& lab
   for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
     const Duration age = age_of(slice, arrival);
     if (is_usable(age, arrival.common.error, path_of(arrival.publisher))) {
+      const std::uint32_t sampling = slice.is_unsampled ? 1 : std::max(label.sampling, 1U);
       pieces_.push_back({.slice = slice,
-                         .sampling = label.sampling,
+                         .sampling = sampling,
                          .largest_sample = label.largest_sample,
                          .heading = {.region = label.detour,
                                      .first_bin = slice.first_bin,
                                      .interval_bins = slice.interval_bins,
-                                     .sampling = std::max(label.sampling, 1U),
-                                     .largest_sample = label.sampling > 1 ? label.largest_sample : std::uint16_t{0},
+                                     .sampling = sampling,
+                                     .largest_sample = sampling > 1 ? label.largest_sample : std::uint16_t{0},
                                      .clock_class = std::min(label.clock_class, ClockClass::kLost)}});
     } else if (slice.size() > 0) {
       ingress.doubt(&Ingress::unseen, std::chrono::abs(age), arrival.now);

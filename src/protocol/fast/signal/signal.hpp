@@ -96,7 +96,7 @@ class DatedCounts {
 
 /// Traffic that passed in kBinsInSlice bins in a row, or else in an interval that ends with the last of those.
 struct Slice {
-  static constexpr std::size_t kFixedBytes = 16;
+  static constexpr std::size_t kFixedBytes = 17;
 
   /// The common time at which that bin begins, over kBin.
   std::uint64_t first_bin = 0;
@@ -106,6 +106,8 @@ struct Slice {
   std::uint16_t interval_bins = 0;
   /// The names of the records' keys, as KeyNames writes them.
   Bytes labels;
+  /// None of its records is an estimate, though its tick has samples.
+  bool is_unsampled = false;
 
   [[nodiscard]] std::uint64_t last_bin() const { return first_bin + kBinsInSlice - 1; }
   [[nodiscard]] Duration interval() const { return kBin * interval_bins; }
@@ -113,7 +115,7 @@ struct Slice {
   [[nodiscard]] DatedCounts operator[](std::size_t index) const {
     return DatedCounts(load<DatedCounts::kBytes>(&records[index * DatedCounts::kBytes]));
   }
-  static void fields(auto& io, auto& m) { io(U48(m.first_bin), m.records, m.interval_bins, m.labels); }
+  static void fields(auto& io, auto& m) { io(U48(m.first_bin), m.records, m.interval_bins, m.labels, m.is_unsampled); }
 };
 
 /// A clock errs by at most kMostClockError, by at most kGeneralClockError, or by more.

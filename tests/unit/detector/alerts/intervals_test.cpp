@@ -168,5 +168,44 @@ TEST(Intervals, OfFiveSecondsShowAtTheirMeanRateInEverySurveyAndAmongThePeaks) {
   EXPECT_NEAR(top.bits_per_s / kLimit, 1, 0.04);
 }
 
+TEST(Intervals, SamplesInTheSameTicksNeitherHideACapturedFloodNorPassForExactCounts) {
+  for (const Dating& dating : {Dating(exactly), held(30ms, 1)}) {
+    Site site({dating});
+    site.sampling = 4096;
+    for (Duration at{}; at < 3s; at += 1ms) {
+      site.capture(0, Key{1}, (at >= 2s && at < 2030ms ? 1.15 : 0.5) * bytes_in(1ms));
+      site.carry(0.9, 1ms);
+      EXPECT_TRUE(at != 2050ms || site.detector.started.size() == 1);
+    }
+    ASSERT_EQ(site.detector.started.size(), 1U);
+    EXPECT_EQ(site.detector.started[0].key, Key{1});
+    site.carry(10, 1s);
+    EXPECT_EQ(site.detector.started.size(), 2U);
+  }
+}
+
+TEST(Intervals, MoreBusyKeysThanEvidenceHasRoomForHideNoFloodOfSmallRecords) {
+  constexpr std::uint32_t kBusyInTick = 20;
+  constexpr Duration kTimeout = 2s;
+  Rig rig({.rules = rules_with({kLimit}), .max_tracks = 4096});
+  for (std::uint32_t ticks = 0; rig.elapsed < 24s; rig.elapsed += 10ms, ++ticks) {
+    const Time end = kStart + rig.elapsed + 10ms;
+    Tick tick = unmarked({0, end - 10ms, end, end});
+    for (std::uint32_t nth = 0; nth < kBusyInTick; ++nth) {
+      const auto key = static_cast<Key>(100 + (ticks % (kTimeout / 10ms) * kBusyInTick) + nth);
+      tick.entries.push_back({key, {static_cast<std::uint64_t>(0.3 * bytes_in(kTimeout)), 1}});
+    }
+    if (rig.elapsed >= 6s && rig.elapsed < 14s) {
+      tick.entries.push_back({kVictim, {static_cast<std::uint64_t>(2 * bytes_in(10ms)), 1}});
+    }
+    tick.passed.assign(tick.entries.size(), {end - kTimeout, end});
+    rig.apply(tick);
+    ASSERT_TRUE(rig.elapsed < 3s || rig.weaknesses().contains("too_many_floods"));
+  }
+  ASSERT_EQ(rig.started.size(), 1U);
+  ASSERT_EQ(rig.ended.size(), 1U);
+  EXPECT_FALSE(rig.ended[0].lost_sight);
+}
+
 }  // namespace
 }  // namespace tallycast::detector

@@ -82,6 +82,11 @@ class Site {
     ingresses_[ingress].signaller.add(0, std::array{Entry{Key(100 + ingress), counts}},
                                       {now() - (stated.to - stated.from), now()});
   }
+  /// A captured packet passes now, beside whatever is sampled.
+  void capture(std::size_t ingress, Key key, double bytes) {
+    const Counts counts{static_cast<std::uint64_t>(bytes), static_cast<std::uint64_t>(bytes / 1500)};
+    ingresses_[ingress].signaller.add(0, std::array{Entry{key, counts}}, exactly(now()), Lanes::kUnsampled);
+  }
   void wait(Duration length) {
     for (detector.elapsed += length; next_tick_ <= now(); next_tick_ += Duration(10ms) / std::ssize(ingresses_)) {
       tick(static_cast<std::uint16_t>(ticks_++ % ingresses_.size()));
