@@ -23,7 +23,7 @@ The seeded routers, now with probes, showed these guesses to be wrong:
 - Ends that never came are passed to a further owner, until a datagram has passed each. For a router that gives each collector another port or domain, a replica then got its own old end back, and counted twice. They are now passed on only if nothing has counted since.
 - A stream that has brought an end may count all that follows. Probes that restart in step get mixed up, so the end may be of an earlier life. Nothing counts now that came well before another end of its sub-agent, and a clock that steps back begins another stream.
 
-The last two showed in only 3 of 1,500 seeds. One of 600 doubled a rate, which is [20301](bugs/20301-rate-doubles-at-an-unread-move.md). After those fixes, 2,500 seeds of each of the four tests found nothing.
+The last two showed in only 3 of 1,500 seeds. One of 600 doubled a rate, which is [20301](bugs/20301-rate-doubles-at-an-unread-move.md). After those fixes, 6,000 seeds of each of the four tests counted nothing twice, and [two failed in other ways](bugs/20302-two-rare-seeds-of-the-owners.md).
 
 ## Counts that wait
 

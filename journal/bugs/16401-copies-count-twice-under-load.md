@@ -21,3 +21,5 @@ Each router has its own memory, which lasts by time. A router that overflows its
 ## Test
 
 `TwoAddresses.CountOnceHoweverBusyOtherRoutersAre` puts 250,000 records of another router between two copies. `Remembered.LastsItsTimeUpToItsLimitAndThenSaysThatItForgot` and the other tests of `TwoAddresses` try the limit.
+
+The first script could not judge in six runs on a busy machine, since the socket overflowed, as it then did under 0.13.0 too. A copy that goes on after drops had none in two runs, and was exact in both, where 0.13.0 counted twice.
