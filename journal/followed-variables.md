@@ -41,6 +41,8 @@ These are the bytes that each key took, in one run of release 0.9.0 with a varia
 | A witness in a cluster with aggregators | 111 | 112 |
 | A replica that publishes to it | 94, or 25 with sums | 96 |
 
+Those runs had no counts to speak of. [20602](bugs/20602-full-variable-has-no-backup.md) has since raised the figures for a witness to 112 and 176.
+
 A read of the register carries the number of keys, so the library asks the witnesses with no new field. The program also asks every witness and replica that has an HTTP address.
 
 ## Cost

@@ -32,7 +32,9 @@ set_target_properties(tallycast_shared PROPERTIES OUTPUT_NAME tallycast EXPORT_N
                                                   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/c/c_api.map)
 tallycast_defaults(tallycast_shared)
 target_link_libraries(tallycast_shared PRIVATE tallycast_library fmt::fmt)
-target_link_options(tallycast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c/c_api.map)
+# It stays loaded, since a thread that waits for a hung disk outlives its replica.
+target_link_options(tallycast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c/c_api.map
+                                             LINKER:-z,nodelete)
 
 if(TALLYCAST_PROGRAM)
   foreach(module process testing detector heap cli)

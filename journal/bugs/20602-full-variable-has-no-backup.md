@@ -1,6 +1,6 @@
 # 20602. Once an accepted variable's keys have counts, the witnesses lack the memory for a backup
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -30,8 +30,12 @@ A checkpoint or snapshot also needs an image, and several may be kept. `Captured
 
 ## Fix
 
-None.
+A backup no longer copies the image to read it, nor lists all entries, and each of its large buffers is made at its full size. So is an image, at 17 bytes for each key, added ones included.
+
+The estimate was wrong too. It now counts 30 bytes for the totals, 51 for three images and 33 for the two copies that a backup still needs. That was rounded to the 112 that the manual already gave, and is 176 with aggregators. These are sums from the code, and were not measured one by one.
+
+The cost is that a witness with 1 GiB accepts 4.6 million keys in place of 11 million. The first script passes with those, and was not run with the smaller copies alone. Its two further cases were not tried again.
 
 ## Test
 
-`tests/open/cases/core/full_variable_has_no_backup.py`.
+`test_the_most_keys_that_are_accepted_can_all_be_counted_backed_up_and_passed_on` in tests/cluster/test_added_variables_slow.py.

@@ -1,6 +1,6 @@
 # 20603. Under a cap of 2.5 GiB, one count to an accepted variable stops the witnesses, though 1.5 GiB is enough
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -26,8 +26,9 @@ Packaged replicas, switches and aggregators map the same region. They were not t
 
 ## Fix
 
-None.
+Under a limit on data or addresses, the region takes at most a 32nd of it, and a node's room for keys leaves that part out. Real-time threads use the ordinary heap once the region is full, as they did before.
+The first script now passes because its variable is refused, by the figures of [20602](20602-full-variable-has-no-backup.md). So the test looks at the mapping itself.
 
 ## Test
 
-`tests/open/cases/core/higher_cap_kills_witnesses.py`.
+`test_a_limit_on_data_that_could_hold_the_whole_real_time_heap_is_not_spent_on_it` in tests/cluster/test_added_variables_slow.py.

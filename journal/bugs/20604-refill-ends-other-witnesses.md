@@ -1,6 +1,6 @@
 # 20604. Refilling one witness makes the other two run out of memory, and saving stops
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,8 +23,9 @@ A failed allocation stops the whole witness, though it could have refused the sn
 
 ## Fix
 
-None.
+Images no longer grow by doubling, and the room for keys allows for three of them, as in [20602](20602-full-variable-has-no-backup.md). A node makes another image for a client only if that keeps it within two images of all the keys that it has room for. Otherwise it says that it has none to give, until an old one has gone.
 
 ## Test
 
-`tests/open/cases/core/refill_ends_other_witnesses.py`.
+`test_the_most_keys_that_are_accepted_can_all_be_counted_backed_up_and_passed_on` in tests/cluster/test_added_variables_slow.py.
+`MakesASecondImageOnlyIfItHasTheMemory` in tests/unit/sync/snapshots_test.cpp.

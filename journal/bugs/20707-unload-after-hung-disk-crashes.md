@@ -1,6 +1,6 @@
 # 20707. A program that unloads the library after closing on a hung disk dies when the disk returns
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -18,8 +18,8 @@ This was read in the code. `FileKeeper::close` in src/runtime/disk/file_keeper.c
 
 ## Fix
 
-None yet. The library could be linked with `-z nodelete`.
+The shared library is linked with `-z nodelete`, so `dlclose` leaves its code in place.
 
 ## Test
 
-`tests/open/cases/connectors/unload_after_hung_disk_crashes.py` shows it.
+`test_the_shared_library_stays_loaded_for_threads_that_outlive_a_close` in tests/cluster/test_thin_clients.py.

@@ -1,9 +1,11 @@
 """Added variables outlive faults at nodes that never used them, and are refused where memory would not hold them."""
 
 import json
+import random
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import PATIENCE_S, eventually, need
@@ -61,6 +63,15 @@ def test_growth_is_refused_if_one_node_lacks_the_memory(up, role):
     assert put(cluster.replicas[0], "big", 59_999) == 200
 
 
+def test_a_limit_on_data_that_could_hold_the_whole_real_time_heap_is_not_spent_on_it(up):
+    witness = up(replicas=1).witnesses[0]
+    witness.argv = [need("prlimit"), f"--data={2560 << 20}", *witness.argv]
+    witness.restart()
+    eventually(witness.ready)
+    status = Path(f"/proc/{witness.process.pid}/status").read_text()
+    assert int(status.partition("VmData:")[2].split()[0]) < 1 << 20
+
+
 @pytest.mark.parametrize("options", [(), ("--aggregators", 1)], ids=["updates", "sums"])
 @pytest.mark.parametrize("role", ["witnesses", "replicas"])
 def test_a_node_that_was_down_while_a_variable_outgrew_its_memory_stops_and_says_so(up, role, options):
@@ -79,6 +90,32 @@ def test_a_node_that_was_down_while_a_variable_outgrew_its_memory_stops_and_says
     assert put_until_taken(cluster.replicas[0], "big", 29_999_999) in (200, 504)
     eventually(small.ready)
     eventually(lambda: packets(cluster.replicas[-1], "big", 29_999_999) == 6)
+
+
+def test_the_most_keys_that_are_accepted_can_all_be_counted_backed_up_and_passed_on(up, tmp_path):
+    cluster = up(replicas=1)
+    for witness in cluster.witnesses:
+        witness.argv = [need("prlimit"), f"--data={768 << 20}", *witness.argv]
+        witness.restart()
+        eventually(witness.ready)
+    said = cluster.run("variables", "add", "big", "--keys", 60_000_000, status=1).stderr
+    keys = int(said.partition("has the memory for ")[2].split()[0]) // 10_000 * 10_000 - 10_000
+    cluster.run("variables", "add", "big", "--keys", keys)
+    # Random counts make the largest images.
+    counts = [f',"bytes":{random.getrandbits(63)},"packets":{random.getrandbits(63)}}}' for _ in range(10_000)]
+    for first in range(0, keys, len(counts)):
+        body = '{"counts":[' + ",".join(f'{{"key":{key}{rest}' for key, rest in enumerate(counts, first)) + "]}"
+        eventually(lambda: cluster.replicas[0].call("/v1/publish?variable=big", body)[0] in (200, 504))
+    eventually(lambda: packets(cluster.replicas[0], "big", keys - 1) > 0)
+    cluster.replicas[0].stop()
+    cluster.run("backup", tmp_path / "backup")
+    emptied = cluster.witnesses[0]
+    emptied.stop()
+    shutil.rmtree(emptied.data_dir)
+    cluster.replicas[0].start()
+    emptied.start()
+    for witness in cluster.witnesses:
+        eventually(witness.ready)
 
 
 def test_a_variable_is_added_while_the_first_witness_is_cut_off(own_network, up):  # noqa: F811

@@ -143,6 +143,15 @@ def test_a_saved_publish_whose_output_is_lost_exits_with_5(library, monkeypatch,
         await_totals(client.variable("requests"), {7: (1500 * items, items)})
 
 
+@pytest.mark.skipif(is_sanitized(), reason="Python cannot load a sanitized library")
+def test_the_shared_library_stays_loaded_for_threads_that_outlive_a_close():
+    file = next(Path(PROGRAM).parent.rglob("libtallycast.so.0"))
+    code = (
+        f"import _ctypes as c; c.dlclose(c.dlopen('{file}')); assert 'libtallycast' in open('/proc/self/maps').read()"
+    )
+    subprocess.run([sys.executable, "-c", code], check=True, timeout=PATIENCE_S)
+
+
 def test_a_million_keys_are_read_in_one_call(library, monkeypatch):
     eventually(lambda: library.run(f"variables add wide --keys {2**21}"))
     saved = {0: (1, 2), 2**20 - 1: (2**63 - 1, 4), 2**21 - 2: (5, 6)}

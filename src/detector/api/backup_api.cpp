@@ -128,7 +128,10 @@ Json BackupApi::cut(const Json& call) {
     throw Error("it no longer has those totals");
   }
   const std::scoped_lock lock(mutex_);
-  outgoing_.bytes = serialize(cut);
+  // The totals are most of it, and a buffer that grew after them would take three times their size.
+  outgoing_ = {};
+  outgoing_.bytes.reserve(cut.totals.size() + (2 * serialize(cut.cells).size()) + kPartBytes);
+  Writer{outgoing_.bytes}(cut);
   outgoing_.id = load<sizeof outgoing_.id>(sha256(outgoing_.bytes).data());
   return {{"id", outgoing_.id}, {"bytes", outgoing_.bytes.size()}};
 }

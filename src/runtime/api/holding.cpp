@@ -1,6 +1,7 @@
 #include "runtime/api/holding.hpp"
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "protocol/exact/witness/witness_machine.hpp"
@@ -116,16 +117,21 @@ bool try_to_copy(Driver& driver, std::uint8_t shard, Imaging& image, std::vector
     }
     return false;
   }
-  const Buffer bytes = *images.image(image.id);
+  const std::shared_ptr<const Buffer> bytes = images.image(image.id);
   held.unlock();
   const Layout& layout = holder->context->layout;
-  saved_part(layout, bytes, image.summed)
-      .value()
-      .for_each(layout, [&totals](std::uint32_t variable, Key key, Counts counts) {
-        totals.resize(std::max<std::size_t>(totals.size(), variable + 1));
-        totals[variable].resize(std::max<std::size_t>(totals[variable].size(), raw(key) + 1));
-        totals[variable][raw(key)] += counts;
-      });
+  const Recount saved = saved_part(layout, *bytes, image.summed).value();
+  std::map<std::uint32_t, std::size_t> sizes;
+  saved.for_each(layout, [&sizes](std::uint32_t variable, Key key, Counts /*counts*/) {
+    sizes[variable] = std::max<std::size_t>(sizes[variable], raw(key) + 1);
+  });
+  for (const auto& [variable, keys] : sizes) {
+    totals.resize(std::max<std::size_t>(totals.size(), variable + 1));
+    totals[variable].reserve(keys);
+    totals[variable].resize(std::max(totals[variable].size(), keys));
+  }
+  saved.for_each(layout,
+                 [&totals](std::uint32_t variable, Key key, Counts counts) { totals[variable][raw(key)] += counts; });
   return true;
 }
 
@@ -167,18 +173,24 @@ Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const 
   const Cluster& cluster = std::as_const(driver_of(node)).context().cluster;
   const std::vector<std::vector<Counts>> totals = totals_of(driver_of(node), shard);
   Cut cut = Cut::of(cluster, shard);
+  std::size_t counted = 0;
   for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
-    std::vector<Entry> entries;
     for (std::uint32_t key = 0; key < totals[variable].size(); ++key) {
-      if (totals[variable][key] != Counts{}) {
-        entries.push_back({Key{key}, totals[variable][key]});
+      const bool has_total = totals[variable][key] != Counts{};
+      counted += has_total ? 1 : 0;
+      if (has_total && check && variable < cluster.variables.size()) {
+        const VariableSpec& spec = cluster.variables[variable];
+        check(spec, Key{part_of(spec, shard, cluster.shards).keys.begin + key});
       }
     }
-    for (const Entry& entry : check&& variable < cluster.variables.size() ? entries : std::span<Entry>()) {
-      const VariableSpec& spec = cluster.variables[variable];
-      check(spec, Key{part_of(spec, shard, cluster.shards).keys.begin + raw(entry.key)});
+  }
+  cut.totals.reserve(kImageBytesOfKey * counted);
+  for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
+    const std::span all(totals[variable]);
+    for (std::uint32_t key = 0; key < all.size(); key += kKeysAtOnce) {
+      append_totals(cut.totals, variable, Key{key},
+                    all.subspan(key, std::min<std::size_t>(kKeysAtOnce, all.size() - key)));
     }
-    append_totals(cut.totals, variable, entries);
   }
   return cut;
 }

@@ -27,13 +27,17 @@ std::uint64_t group_limit(std::string_view name) {
   return lowest;
 }
 
-std::uint64_t memory_limit() {
+std::uint64_t mapping_limit() {
   rlimit data{};
   rlimit addresses{};
   ::getrlimit(RLIMIT_DATA, &data);
   ::getrlimit(RLIMIT_AS, &addresses);
+  return std::min(data.rlim_cur, addresses.rlim_cur);
+}
+
+std::uint64_t memory_limit() {
   const auto host = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  return std::min<std::uint64_t>({host, data.rlim_cur, addresses.rlim_cur, group_limit("memory.max")});
+  return std::min({host, mapping_limit() - (mapping_limit() / kPartForRealTime), group_limit("memory.max")});
 }
 
 }  // namespace tallycast

@@ -10,11 +10,13 @@
 #include <new>
 #include <utility>
 
+#include "runtime/os/process_limits.hpp"
+
 namespace tallycast::real_time_heap {
 namespace {
 
 /// Only what is used takes memory, which is never given back. Past its end, blocks come from malloc().
-constexpr std::size_t kRegionBytes = std::size_t{2} << 30U;
+constexpr std::size_t kMostRegionBytes = std::size_t{2} << 30U;
 /// Each holds blocks of one size, or a part of one block.
 constexpr std::size_t kChunkBytes = std::size_t{32} << 10U;
 
@@ -59,8 +61,10 @@ struct Shelf {
 
 std::atomic<bool> is_installed{false};
 std::atomic<std::byte*> region{nullptr};
+/// It is set before `region`.
+std::atomic<std::size_t> region_bytes{0};
 std::atomic<std::size_t> region_used{0};
-std::array<std::uint8_t, kRegionBytes / kChunkBytes> class_of_chunk;
+std::array<std::uint8_t, kMostRegionBytes / kChunkBytes> class_of_chunk;
 std::array<Stack, kClasses> returned;
 /// Blocks of malloc(), which the next ordinary thread frees.
 Stack left_to_free;
@@ -75,7 +79,7 @@ void* carve(Shelf& shelf, std::size_t size) {
   if (shelf.unused_bytes < size) {
     const std::size_t bytes = (size + kChunkBytes - 1) / kChunkBytes * kChunkBytes;
     const std::size_t offset = region_used.fetch_add(bytes, std::memory_order_relaxed);
-    if (offset + bytes > kRegionBytes) {
+    if (offset + bytes > region_bytes.load(std::memory_order_relaxed)) {
       return std::malloc(size);
     }
     class_of_chunk[offset / kChunkBytes] = static_cast<std::uint8_t>(class_of(size));
@@ -100,11 +104,14 @@ Membership::Membership(std::size_t touched_bytes) {
   if (!is_installed) {
     return;
   }
+  static const std::size_t bytes = std::min(kMostRegionBytes, std::bit_floor(mapping_limit() / kPartForRealTime));
   static void* const mapped =
-      ::mmap(nullptr, kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapped != MAP_FAILED) {
+    region_bytes = bytes;
     region = static_cast<std::byte*>(mapped);
-    std::byte* const next = region + std::min(region_used.load(), kRegionBytes - touched_bytes);
+    touched_bytes = std::min(touched_bytes, bytes);
+    std::byte* const next = region + std::min(region_used.load(), bytes - touched_bytes);
     // Each size of block has a chunk of its own, so a tick's few blocks would lie on as many small pages.
     ::madvise(next, touched_bytes, MADV_HUGEPAGE);
     ::madvise(next, touched_bytes, MADV_POPULATE_WRITE);
@@ -148,7 +155,7 @@ void release(void* block) {
   }
   const auto start = std::bit_cast<std::uintptr_t>(region.load(std::memory_order_relaxed));
   const std::uintptr_t offset = std::bit_cast<std::uintptr_t>(block) - start;
-  if (start != 0 && offset < kRegionBytes) {
+  if (start != 0 && offset < region_bytes.load(std::memory_order_relaxed)) {
     const std::size_t size_class = class_of_chunk[offset / kChunkBytes];
     if (!has_joined) {
       from_real_time.fetch_add(1, std::memory_order_relaxed);

@@ -39,10 +39,10 @@ Place checked_place(const Cluster& cluster, Role role, std::uint16_t id) {
   return place_of(cluster, role, id);
 }
 
-/// The bytes for a key include its room to grow, and the copies for a backup. journal/followed-variables.md has them.
+/// The bytes for a key include its room to grow, three images, and the two further copies for a backup.
 std::uint64_t key_room(const Cluster& cluster, Role role) {
   const bool is_witness = role == Role::kWitness;
-  const std::uint64_t at_witness = cluster.aggregators.empty() ? 48 : 112;
+  const std::uint64_t at_witness = cluster.aggregators.empty() ? 112 : 176;
   const std::uint64_t retained = is_witness ? cluster.tuning.witness_retain_bytes : cluster.tuning.replica_retain_bytes;
   const std::uint64_t limit = memory_limit();
   return (limit - std::min(limit / 2, kBytesWithoutKeys + (3 * retained))) / (is_witness ? at_witness : 96);

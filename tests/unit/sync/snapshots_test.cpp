@@ -54,6 +54,17 @@ TEST_F(FullSnapshotServer, SendsANewReplicaElsewhereAndServesItsClientsOneImage)
 
 TEST_F(FullSnapshotServer, StillTakesAWitness) { EXPECT_TRUE(takes(rig::witness(1))); }
 
+TEST_F(FullSnapshotServer, MakesASecondImageOnlyIfItHasTheMemory) {
+  ASSERT_TRUE(takes(rig::replica(1)));
+  const std::size_t keys = server_.image(image_)->capacity() / kImageBytesOfKey;
+  server_.abandon();
+  holder_.peer.context.key_room = keys - 1;
+  EXPECT_FALSE(takes(rig::witness(1)));
+  holder_.peer.context.key_room = keys;
+  EXPECT_TRUE(takes(rig::witness(1)));
+  EXPECT_EQ(holder_.metrics().snapshots_served, 2U);
+}
+
 TEST_F(FullSnapshotServer, GivesAwayOnlyThePlacesOfClientsThatStoppedAsking) {
   now_ += 40ms;
   for (std::size_t client = 2; client <= kMostClients; ++client) {

@@ -151,12 +151,7 @@ class CapturedRows {
 
   bool operator()(const Layout& layout, Buffer& image) {
     if (image.empty()) {
-      // Untouched room costs nothing, and growing a large buffer would stall the node.
-      std::size_t room = 2 * bodies_.bytes();
-      for (const VariableSpec& variable : layout.variables()) {
-        room += std::size_t{12} * variable.keys;
-      }
-      image.reserve(room);
+      image.reserve(image.capacity() + (2 * bodies_.bytes()));
       Writer{image}(static_cast<std::uint32_t>(rows_.size()));
     }
     const std::size_t limit = image.size() + kBodyBytesPerStep;
@@ -181,7 +176,12 @@ class FrozenImage final : public ImageWork {
  public:
   explicit FrozenImage(Ledger& ledger)
       : layout_(&ledger.layout()), totals_(&ledger.totals), start_(CapturedRows(ledger)) {
-    std::ranges::for_each(*totals_, &Totals::freeze);
+    std::size_t keys = 0;
+    for (Totals& totals : *totals_) {
+      keys += totals.keys();
+      totals.freeze();
+    }
+    image_.reserve(kImageBytesOfKey * keys);
   }
 
   bool step() override {

@@ -8,6 +8,10 @@
 
 namespace tallycast {
 
+/// The most that a key's total takes in an image. Take the room first: a large buffer that grew would stall the node,
+/// and would take three times its size meanwhile.
+inline constexpr std::size_t kImageBytesOfKey = 17;
+
 /// An image starts with a list of these. Blocks follow, which add up to all that is applied, saved or not.
 struct StreamRow {
   Mark applied;

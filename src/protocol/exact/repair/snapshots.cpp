@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/exact/ledger/image.hpp"
 #include "protocol/exact/repair/repair_server.hpp"
 
 namespace tallycast {
@@ -85,6 +86,17 @@ bool SnapshotServer::has_room_for(NodeId client, Time now) {
   return clients_.size() < kMostClients || clients_.contains(client) || role_of(client) == Role::kWitness;
 }
 
+/// A node's room for keys allows for three images of them all, and one of those is for a checkpoint or a backup.
+bool SnapshotServer::has_memory_for_image() const {
+  std::size_t kept = 0;
+  std::size_t largest = 0;
+  for (const Image& image : images_) {
+    kept += image.bytes->capacity();
+    largest = std::max(largest, image.bytes->capacity());
+  }
+  return images_.empty() || (kept + largest) / (2 * kImageBytesOfKey) <= context_->key_room;
+}
+
 void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) {
   const auto found = std::ranges::find_if(images_, [&](const Image& image) {
     return request.image == 0 ? !image.is_outdated && now - image.captured <= request.most_age_us * 1us
@@ -99,12 +111,12 @@ void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) 
     send_pages(to, *found, request.runs, now);
     return;
   }
-  if (request.image == 0 && images_.size() >= kMostImages) {
+  if (request.image == 0 && (images_.size() >= kMostImages || !has_memory_for_image())) {
     std::erase_if(images_, [now](const Image& image) { return now - image.used > kKeptWhenFull; });
   }
   // Replicas on narrow links may hold all the others for minutes.
   const std::size_t most = kMostImages + (role_of(to) == Role::kWitness ? kWitnesses - 1 : 0);
-  if (request.image == 0 && !building() && images_.size() < most) {
+  if (request.image == 0 && !building() && images_.size() < most && has_memory_for_image()) {
     build(now);
     ++context_->metrics.snapshots_served;
   }

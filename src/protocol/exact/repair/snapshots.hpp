@@ -48,6 +48,7 @@ class SnapshotServer {
   };
 
   bool has_room_for(NodeId client, Time now);
+  [[nodiscard]] bool has_memory_for_image() const;
   void send_pages(NodeId to, Image& image, const std::vector<PageRun>& runs, Time now);
 
   Context* context_;

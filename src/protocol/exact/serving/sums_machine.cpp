@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/base/invariant.hpp"
+#include "protocol/exact/ledger/image.hpp"
 #include "protocol/exact/sums/timing.hpp"
 #include "tallycast/replica.hpp"
 
@@ -99,6 +100,7 @@ void SumsMachine::begin_image(Feed::Image start) {
   TALLYCAST_ASSERT(!totals_.is_frozen());
   finish_cut();
   totals_.freeze();
+  start.bytes.reserve(kImageBytesOfKey * segments_.keys());
   image_ = std::move(start);
 }
 
