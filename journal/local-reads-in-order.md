@@ -25,4 +25,5 @@ A queue has at most 262,144 keys, which take 5 MiB. Past that, the oldest answer
 ## What it cost
 
 While any caller of a replica reads busy keys from a witness more often than rollups come, every local read of that variable and shard is refused there. Before, only those keys were.
-The benchmark's readers do that, so expect fewer of their local reads to have a total to check. They then take the age from a read of no keys, which is never refused. The share was not measured.
+In one run each of tests/history/run.py with sums, whose clients mix the two on a busy machine, 88% of local reads were refused, against 84% on 0.13.0.
+The benchmark's readers mix them too, so expect fewer of their local reads to have a total to check. They then take the age from a read of no keys, which is never refused. That share was not measured.
