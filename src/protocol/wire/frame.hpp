@@ -127,6 +127,8 @@ enum class Kind : std::uint8_t {
   kValuePage,
   /// From a switch or a leaf, in a datagram of the size that it tries, and back.
   kProbe,
+  /// From a replica to a witness, and back.
+  kSaved,
   // The fast lane. A switch copies the first five without a stamp.
   kSignal = 64,
   kRates,

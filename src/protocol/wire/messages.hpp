@@ -223,6 +223,8 @@ struct Marks {
 using Gone = Marks<Kind::kGone>;
 /// The sender has these streams up to here, and thinks that the receiver lacks some of it.
 using Offer = Marks<Kind::kOffer>;
+/// A replica names its earlier lives, which no digest does. A witness answers how far two disks have them.
+using Saved = Marks<Kind::kSaved>;
 
 struct VectorRequest {
   static constexpr Kind kKind = Kind::kVectorRequest;

@@ -62,6 +62,7 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
     if (const std::optional<Update> update = Update::open(frame);
         update && Frame(frame).cluster() == context_->cluster_id) {
       leftovers_[update->header.id] = frame;
+      owes_leftovers_ = true;
     }
   }
   registration_.reset();
@@ -88,6 +89,13 @@ void Publisher::on_digest(const BlockDigest& digest, const WitnessLives& known, 
       on_later_life(*row);
     }
   }
+}
+
+void Publisher::on_saved(const Saved& answer) {
+  for (const Mark& mark : answer.marks) {
+    leftovers_.erase(leftovers_.lower_bound({mark.publisher, mark.life, 0}), leftovers_.upper_bound(mark));
+  }
+  owes_leftovers_ = owes_leftovers_ && !leftovers_.empty();
 }
 
 void Publisher::on_row(const DigestRow& row, const WitnessLives& lives, Time now) {
@@ -340,9 +348,12 @@ Time Publisher::offer_leftovers(Time now) {
   }
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     context_->send(node_id(Role::kWitness, witness), offer);
+    if (owes_leftovers_) {
+      context_->send(node_id(Role::kWitness, witness), Saved{offer.marks});
+    }
   }
   // Only offers made while the witnesses are saving count.
-  if (accepting(now) && ++leftover_offers_ == kLeftoverOffers) {
+  if (!owes_leftovers_ && accepting(now) && ++leftover_offers_ == kLeftoverOffers) {
     leftovers_.clear();
   }
   return leftovers_due_ = now + timers::kLeftoverInterval;

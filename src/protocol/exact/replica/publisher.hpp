@@ -42,7 +42,7 @@ class Publisher {
   /// As in PendingTick.
   void grow(std::uint32_t variable, std::uint32_t keys) { pending_.grow(variable, keys); }
   /// The updates that may not be saved, for the next run in this process to inherit before it starts. That offers them
-  /// to the witnesses if their history goes on. They keep their ids, so none counts twice.
+  /// to the witnesses until they are saved, if their history goes on. They keep their ids, so none counts twice.
   [[nodiscard]] std::vector<Buffer> unsaved() const;
   void inherit(std::vector<Buffer> updates) { inherited_ = std::move(updates); }
   /// A later run has taken over. Safe to repeat.
@@ -60,6 +60,7 @@ class Publisher {
   /// These two must come from a witness life that counts. `known` has the latest lives, those in the digest included.
   void on_registered(std::size_t witness, const Registered& answer, Time now);
   void on_digest(const BlockDigest& digest, const WitnessLives& known, Time now);
+  void on_saved(const Saved& answer);
   void forget(std::size_t witness);
   Time poll(Time now);
   /// Sends what the last tick has left to send, and runs no timer.
@@ -93,7 +94,7 @@ class Publisher {
   [[nodiscard]] std::size_t backlog() const { return pending_.held() + (window_ ? window_->updates().size() : 0); }
   /// Whether all that has been added is saved. Calls that an earlier life left open end when this one first publishes.
   [[nodiscard]] bool drained() const {
-    return pending_.empty() && !lost_track_ &&
+    return pending_.empty() && !lost_track_ && inherited_.empty() && !owes_leftovers_ &&
            (!window_ || (published_at_ != kLongAgo && saved_through() >= last_with_entries_));
   }
   /// A later life has published, so this one has stopped for good.
@@ -154,6 +155,8 @@ class Publisher {
   std::map<UpdateId, Buffer> leftovers_;
   /// They join those once it has registered, and so knows its history.
   std::vector<Buffer> inherited_;
+  /// Some were inherited, so none is dropped until a witness calls it saved.
+  bool owes_leftovers_ = false;
   unsigned leftover_offers_ = 0;
   Time leftovers_due_ = kLongAgo;
 

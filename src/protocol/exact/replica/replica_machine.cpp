@@ -205,6 +205,11 @@ void ReplicaMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
         }
       });
       break;
+    case Kind::kSaved:
+      if (role_of(from) == Role::kWitness) {
+        context_->with<Saved>(*frame, [&](const Saved& answer) { publisher_.on_saved(answer); });
+      }
+      break;
     case Kind::kPublished:
       context_->with<Published>(*frame, [&](const Published& question) { on_published(from, question, now); });
       break;

@@ -109,6 +109,9 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     case Kind::kRegister:
       context_->with<Register>(*frame, [&](const Register& request) { on_register(from, request, now); });
       break;
+    case Kind::kSaved:
+      context_->with<Saved>(*frame, [&](const Saved& question) { tell_saved(from, question); });
+      break;
     case Kind::kDisk:
       context_->with<DiskVector>(*frame, [&](const DiskVector& vector) {
         if (role_of(from) == Role::kWitness && phase_ == Phase::kActive &&
@@ -129,6 +132,19 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       acceptor_.receive(from, *frame, now);
       break;
   }
+}
+
+void WitnessMachine::tell_saved(NodeId to, const Saved& question) {
+  if (phase_ != Phase::kActive || role_of(to) != Role::kReplica) {
+    return;
+  }
+  Saved answer;
+  for (const Mark& mark : question.marks) {
+    if (const Stream* const stream = Streams::valid(mark) ? ledger().streams.find(mark) : nullptr) {
+      answer.marks.push_back(stream->at(stream->saved));
+    }
+  }
+  context_->send(to, answer);
 }
 
 bool WitnessMachine::excuse_replicas() {

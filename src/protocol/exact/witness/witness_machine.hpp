@@ -108,6 +108,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
 
   void receive_frame(NodeId from, Bytes datagram, Time now);
   void tell_outlived(NodeId node, Time now);
+  void tell_saved(NodeId to, const Saved& question);
   bool admit(std::size_t witness, const WitnessLives& named);
   void admit(std::size_t witness, Life life);
   void on_witness_vector(NodeId from, const PeerVector& vector, Target target, Time now);
