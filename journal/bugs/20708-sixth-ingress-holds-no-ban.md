@@ -1,6 +1,6 @@
 # 20708. A ban ends during its flood when the only ingress that still carries it dies
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ This was read in the code. `Carriers::of` in src/detector/bans/lease.cpp lets th
 
 ## Fix
 
-None yet. A lease could also name the ingresses of the proof that last renewed it.
+A conviction also has the ingresses of the traffic that last moved it on, and a lease names both sets. One that it has named stays named while it is unheard. Five ingresses stand for all only if the rest, at the flood's peak, would be under the limit. Otherwise the loss of any ingress holds the ban, so the bans of very large and wide floods are held more often than before.
 
 ## Test
 
-`tests/open/cases/connectors/sixth_ingress_holds_no_ban.py` shows it.
+`Leased.AnIngressWithLittleOfAFloodsTotalHoldsItsBanIfThatIsAFloodToo` and `Inquiry.AConvictionNamesTheIngressThatLastMovedItOn`. The tester's script passes, with both bans standing 25 s after the kill.

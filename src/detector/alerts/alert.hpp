@@ -46,6 +46,8 @@ struct MeteredSums {
   /// When the rate was last seen over the limit, and the longest interval of the counts that showed it.
   Time last_over;
   Duration interval{};
+  /// As Alert::ingresses, but only of the traffic for which a meter last named them.
+  std::vector<IngressShare> latest_ingresses;
 };
 
 /// Between these times the meters have shown a node every flood, but for those through the `unheard` ingresses.

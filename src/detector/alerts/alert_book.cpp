@@ -200,6 +200,7 @@ void AlertBook::take_shares(Active& active, const RatePeak& peak) {
   active.alert.regions |= peak.regions;
   if (!peak.ingresses.empty() && active.unshared_s != 0) {
     active.carried.add(peak.ingresses, std::exchange(active.unshared_s, 0));
+    active.alert.metered.latest_ingresses = peak.ingresses;
   }
 }
 

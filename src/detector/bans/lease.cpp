@@ -7,14 +7,16 @@
 namespace tallycast::detector {
 namespace {
 
-/// Ingresses that carry this much of a flood between them stand for all of it.
+/// Ingresses that carry this much of a flood between them stand for all of it, unless the rest is a flood too.
 constexpr double kNearlyAll = 0.95;
+/// A shorter list of ingresses leaves none out, whatever rounding has done to their shares.
+constexpr std::size_t kFullList = 5;
 /// Longer than the meters' lists, the actors' looks and their spells take to follow each other.
 constexpr Duration kHeardLately = std::chrono::seconds(2);
 
 }  // namespace
 
-Carriers Carriers::of(std::span<const IngressShare> shares, const std::set<std::uint16_t>& unheard) {
+Carriers Carriers::of(std::span<const IngressShare> shares, double size, const std::set<std::uint16_t>& unheard) {
   Carriers named;
   double sum = 0;
   for (const IngressShare& ingress : shares) {
@@ -23,7 +25,7 @@ Carriers Carriers::of(std::span<const IngressShare> shares, const std::set<std::
   }
   Carriers all{.are_all_but = true};
   std::ranges::set_difference(unheard, named.ingresses, std::inserter(all.ingresses, all.ingresses.end()));
-  return sum >= kNearlyAll ? named : all;
+  return sum >= kNearlyAll && (shares.size() < kFullList || (1 - sum) * size < 1) ? named : all;
 }
 
 void Carriers::add(std::uint16_t ingress) {
@@ -32,6 +34,16 @@ void Carriers::add(std::uint16_t ingress) {
   } else {
     ingresses.insert(ingress);
   }
+}
+
+void Carriers::add(const Carriers& others) {
+  if (!others.are_all_but) {
+    std::ranges::for_each(others.ingresses, [this](std::uint16_t it) { add(it); });
+    return;
+  }
+  Carriers all = others;
+  std::erase_if(all.ingresses, [this](std::uint16_t it) { return include(it); });
+  *this = std::move(all);
 }
 
 bool Carriers::include_any(const std::set<std::uint16_t>& others) const {

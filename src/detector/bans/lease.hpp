@@ -35,9 +35,11 @@ struct Carriers {
   /// They are too many to name, so `ingresses` has the others.
   bool are_all_but = false;
 
-  /// `shares` are those of the flood's largest ingresses. The `unheard` have given nothing to its proof.
-  static Carriers of(std::span<const IngressShare> shares, const std::set<std::uint16_t>& unheard);
+  /// `shares` are those of the largest ingresses of a flood that has `size` times its limit. The `unheard` have given
+  /// nothing to its proof.
+  static Carriers of(std::span<const IngressShare> shares, double size, const std::set<std::uint16_t>& unheard);
   void add(std::uint16_t ingress);
+  void add(const Carriers& others);
   [[nodiscard]] bool include(std::uint16_t ingress) const { return ingresses.contains(ingress) != are_all_but; }
   [[nodiscard]] bool include_any(const std::set<std::uint16_t>& others) const;
   friend auto operator<=>(const Carriers&, const Carriers&) = default;

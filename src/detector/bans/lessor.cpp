@@ -33,6 +33,20 @@ constexpr Duration kSpellsTold = milliseconds(500);
 
 double size_of(const Conviction& flood) { return share_of(highest(flood.rate, flood.proved), flood.passed.limit); }
 
+/// A flood may move to ingresses that have little of its total. One that was named stays so while it is unheard.
+Carriers carriers_of(const Conviction& flood, const Carriers& before, const std::set<std::uint16_t>& unheard) {
+  Carriers carriers = Carriers::of(flood.ingresses, size_of(flood), unheard);
+  if (!flood.latest_ingresses.empty()) {
+    carriers.add(Carriers::of(flood.latest_ingresses, size_of(flood), unheard));
+  }
+  for (const std::uint16_t ingress : unheard) {
+    if (!before.are_all_but && before.include(ingress)) {
+      carriers.add(ingress);
+    }
+  }
+  return carriers;
+}
+
 /// The time between two leases of one flood, of which the first has `term` to run.
 Duration renewal_for(Duration term, std::ptrdiff_t drafts) {
   return std::min(term / 3, std::max(kLeastRenewal, std::min(kRenewalForDraft * drafts, term / 8)));
@@ -153,7 +167,8 @@ void Lessor::draft(const Remedy& remedy, const std::shared_ptr<const Verdict>& v
   if (size_of(seen) >= size_of(largest) || (seen.is_proof && seen.prefix == largest.prefix) ||
       seen.last_over > largest.last_over + kLingersAfter) {
     draft.verdict = verdict;
-    draft.flood.carriers = Carriers::of(seen.ingresses, heard_ ? heard_->unheard : std::set<std::uint16_t>());
+    draft.flood.carriers =
+        carriers_of(seen, draft.flood.carriers, heard_ ? heard_->unheard : std::set<std::uint16_t>());
   }
   draft.has_news = draft.has_news || is_new || last_over > draft.flood.last_over;
   draft.flood.proved_from = std::max(draft.flood.proved_from, proved_from);

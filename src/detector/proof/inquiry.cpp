@@ -104,11 +104,13 @@ void Inquiry::hear(const SampledTraffic& sampled) {
       if (judges_all()) {
         all_.evidence.add(span, grain());
         all_.carried.add(sampled.ingress, load);
+        all_.carried_lately.add(sampled.ingress, load);
       }
       if (address) {
         Suspect& suspect = suspect_at(*address);
         suspect.evidence.add(span, grain());
         suspect.carried.add(sampled.ingress, load);
+        suspect.carried_lately.add(sampled.ingress, load);
       }
     }
   }
@@ -299,6 +301,7 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
   conviction.last_over = suspect.flood->last_over;
   conviction.report_due = conviction.last_over + suspect.flood->lag;
   conviction.ingresses = suspect.carried.shares();
+  conviction.latest_ingresses = std::exchange(suspect.carried_lately, {}).shares();
   const auto& [begin, end, load] = suspect.flood->lead;
   suspect.proof.add({begin, end - Duration(1), load}, grain());
   suspect.proof.trim(suspect.terms.allowance, end);
@@ -340,6 +343,7 @@ void Inquiry::report(Suspect& suspect, const Prefix& prefix, Time now, std::vect
                            .last_over = reading->last_over,
                            .report_due = reading->last_over + reading->lag,
                            .ingresses = suspect.carried.shares(),
+                           .latest_ingresses = suspect.carried_lately.shares(),
                            .is_proof = false});
     }
     return;

@@ -136,7 +136,9 @@ class Inquiry {
     SampleEvidence proof;
     std::optional<FilterChoice> choice;
     Time chosen_from;
+    /// All along, and since its flood last moved on.
     IngressLoads carried;
+    IngressLoads carried_lately;
     /// About when its flood began.
     Time began;
     /// When its last flood was last over the limit.

@@ -64,8 +64,11 @@ std::vector<Conviction> convictions_by(const Alert& alert, const MeteredSums& su
   const std::optional<HostProof> proof = alert.proof();
   const Time last_over = alert.last_over.value_or(sums.last_over);
   const Duration lag = lag_of({Time(), Time(std::max(sums.interval, proof ? proof->interval : Duration()))});
-  const Conviction common{
-      .prefix = prefix_of(alert.target()), .rate = alert.peak, .passed = {alert.limit}, .ingresses = alert.ingresses};
+  const Conviction common{.prefix = prefix_of(alert.target()),
+                          .rate = alert.peak,
+                          .passed = {alert.limit},
+                          .ingresses = alert.ingresses,
+                          .latest_ingresses = sums.latest_ingresses};
   std::vector<Conviction> convictions;
   if (proof) {
     Conviction& proved = convictions.emplace_back(common);

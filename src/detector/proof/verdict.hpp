@@ -41,8 +41,9 @@ struct Conviction {
   FilterTimes filters_seen;
   /// A flood that is reported seldom may go on until then with no sign of it.
   std::optional<Time> report_due;
-  /// The largest of those that carry it.
+  /// The largest of those that have carried it, and of those whose traffic last moved it on.
   std::vector<IngressShare> ingresses;
+  std::vector<IngressShare> latest_ingresses;
   /// Otherwise it is only a reading: over the limit, but not for the allowance's whole period. That starts no ban, and
   /// extends one that stands.
   bool is_proof = true;

@@ -54,6 +54,21 @@ TEST(Inquiry, ABusyNeighbourOfTheVictimIsNeitherBannedNorNamed) {
   EXPECT_EQ(scene.findings.kinds.at(0).kind, (TrafficKind{.protocol = 6, .tcp_flags = 0x02}));
 }
 
+TEST(Inquiry, AConvictionNamesTheIngressThatLastMovedItOn) {
+  Inquiry inquiry(Prefix::parse("192.0.2.0/24"), {.allowance = {{.packets_per_s = 1000}, 1s}, .may_ban = true},
+                  {.started = kZero});
+  std::vector<Conviction> convictions;
+  for (std::uint16_t ingress = 0; ingress < 6; ++ingress) {
+    SampledTraffic traffic = flow_record(ingress < 5 ? 500'000 : 3000, ingress * 1s, (ingress + 1) * 1s);
+    traffic.ingress = ingress;
+    inquiry.hear(traffic);
+    const Time now = kZero + ((ingress + 1) * 1s);
+    convictions = inquiry.judge({now, now, 2048});
+  }
+  EXPECT_EQ(std::ranges::count(convictions.at(0).ingresses, 5, &IngressShare::replica), 0);
+  EXPECT_EQ(convictions.at(0).latest_ingresses.at(0).replica, 5);
+}
+
 TEST(Inquiry, AShortFloodIsNotBlamedOnABusyNeighbour) {
   for (unsigned seed = 0; seed < 100; ++seed) {
     Scene scene(seed);

@@ -116,6 +116,25 @@ TEST_F(Leased, OnlyItsOwnIngressesHoldABan) {
   }
 }
 
+TEST_F(Leased, AnIngressWithLittleOfAFloodsTotalHoldsItsBanIfThatIsAFloodToo) {
+  set_linger(3s);
+  const std::vector<IngressShare> five{{1, 0.2}, {2, 0.2}, {3, 0.2}, {4, 0.19}, {5, 0.19}};
+  const auto is_held = [&](double packets_per_s, const std::vector<IngressShare>& latest) {
+    unheard.clear();
+    run(10s);
+    prove(victim(7), [&](Conviction& it) {
+      it.proved.packets_per_s = packets_per_s;
+      it.ingresses = five;
+      it.latest_ingresses = latest;
+    });
+    unheard = {6};
+    return !announced_after(5s).empty();
+  };
+  EXPECT_FALSE(is_held(9000, five));
+  EXPECT_TRUE(is_held(9000, {{6, 1}}));
+  EXPECT_TRUE(is_held(90'000, five));
+}
+
 TEST_F(Leased, ABanWaitsForTheNewOwnerOfItsFloodsRouter) {
   const auto give_to = [this](std::uint16_t owner) {
     Routers declared;
