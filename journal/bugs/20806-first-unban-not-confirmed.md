@@ -1,6 +1,6 @@
 # 20806. Where the rules only police, the first unban fails without waiting for the actors
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -21,8 +21,8 @@ An actor that is farther away than two witnesses should meet this every time, wh
 
 ## Fix
 
-None. The first order should wake the crew, as rules that gain an output do.
+The crew now wakes whenever an actor goes from having no work to having some, be it through new rules or through an order. Silence from before then no longer counts against another actor.
 
 ## Test
 
-`tests/open/cases/operations/first_unban_not_confirmed.py` is expected to fail.
+`Orders.TheFirstOrderWaitsForActorsThatHadNoCauseToCall`. The tester's script passes.

@@ -14,15 +14,12 @@ constexpr Duration kLongestReload = std::chrono::milliseconds(500);
 }  // namespace
 
 void Coordinator::configure(Rules rules, Time now) {
-  // Actors that only watch do not call each other.
-  if (rules_.config.watch_only() && !rules.config.watch_only()) {
-    crew_.wake(now);
-  }
   if (rules.digest != rules_.digest) {
     vouched_ = {};
     lessor_.doubt_floods(now);
   }
   rules_ = std::move(rules);
+  wake_for_work(now);
   lessor_.configure({rules_.judge, rules_.describe, rules_.config.linger, rules_.config.longer_lingers});
   lessor_.place_routers(rules_.config.router_places);
   const bool was_actor = crew_.is_actor();
@@ -90,6 +87,7 @@ std::uint64_t Coordinator::stamp(Time now) {
 }
 
 std::vector<std::string> Coordinator::step(Time now) {
+  wake_for_work(now);
   crew_.step(now);
   board_.prune();
   // A former actor follows the orders no more, so it vouches for them only while it hands over.
@@ -175,6 +173,12 @@ bool Coordinator::has_work() const {
   return !rules_.config.watch_only() || board_.orders().has_seen_any() || !board_.leases().empty() ||
          std::ranges::any_of(
              kNotices, [&](RecordKind kind) { return std::ranges::any_of(board_.of(kind), &OutputRecord::is_open); });
+}
+
+void Coordinator::wake_for_work(Time now) {
+  if (!std::exchange(had_work_, has_work()) && had_work_) {
+    crew_.wake(now);
+  }
 }
 
 void Coordinator::prune_leases(Time now) {

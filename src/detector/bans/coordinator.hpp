@@ -148,6 +148,8 @@ class Coordinator {
   static constexpr std::array kNotices{RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine};
 
   std::uint64_t stamp(Time now);
+  /// Actors with no work do not call each other, so their silence until now says nothing.
+  void wake_for_work(Time now);
   /// Learns which actors have other rules, and tells them what these uphold.
   void follow_rules(Time now);
   /// Whether each of those has proved the flood by its own rules.
@@ -226,6 +228,7 @@ class Coordinator {
   std::uint64_t life_;
   std::uint64_t orders_given_ = 0;
   bool follows_orders_ = false;
+  bool had_work_ = false;
   Time born_;
   Time configured_;
   std::uint64_t last_stamp_ = 0;

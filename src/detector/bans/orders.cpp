@@ -92,6 +92,7 @@ CommandResult Coordinator::carry_out(const Command& command, bool knows_all, Tim
                                     terms_of(length_of(command), command.response)};
     board_.change_orders([&](OrderSet& orders) { orders.add({request}); });
   }
+  wake_for_work(now);
   return result;
 }
 

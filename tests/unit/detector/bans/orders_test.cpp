@@ -268,6 +268,18 @@ TEST(Orders, RulesThatLiftAWideBanFreeNoVictimInsideIt) {
   EXPECT_THAT(world.routes(2), ElementsAre(victim(7)));
 }
 
+TEST(Orders, TheFirstOrderWaitsForActorsThatHadNoCauseToCall) {
+  World world;
+  world.config = {};
+  world.reload();
+  world.actors.at(2).cut_off = true;
+  world.run(10s);
+  ASSERT_FALSE(world.at(0).has_work());
+  world.at(0).carry_out({.prefix = victim(1)}, false, world.clock(0));
+  ASSERT_TRUE(world.at(0).has_work());
+  EXPECT_TRUE(world.at(0).crew().is_alive(2, world.clock(0)));
+}
+
 TEST(Orders, BansByHandAreNamedAndCanBeLiftedWhileTheClusterOnlyWatches) {
   World world;
   world.ban(0, victim(1));
