@@ -47,6 +47,6 @@ None of these was built. They were dropped on walking the triggers through them.
 ## Limits
 
 - Counts with no packets get no record beside a victim that has over twenty times their traffic.
-- Packets are not copied. They are gone once every replica that took them is.
+- Packets were not copied, until [bug 20803](bugs/20803-replaced-actors-lose-packets.md).
 - A former actor that is down when all present ones start is not known to have been one, so the list is called fresh until it returns.
 - An actor that starts during a spread flood has not seen the usual traffic, and may name a busy neighbour.

@@ -1,6 +1,6 @@
 # 20803. Replacing the actors one at a time loses the packets of every past attack
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,10 @@ It was read in the code. `HistoryKeeper::copy_from` copies the records, but not 
 
 ## Fix
 
-None. A new actor could fetch the packets too. Otherwise the manual should say to copy the folder `packets`, or to run `attacks --packets` first.
+An actor that has copied a replica's records then asks it for their packets, 16 files at a time and no faster than its own disk takes them. It serves them under their first names, so no stored record changes. Records that an earlier release copied get their packets at the next start, if some replica still has them.
+
+`status` does not say that packets are still on their way. Copies take their turn in the 512 MiB by when they were copied, and not by the age of their attacks.
 
 ## Test
 
-`tests/open/cases/operations/replaced_actors_lose_packets.py` is expected to fail.
+`test_attacks_and_their_packets_outlast_a_restart_and_a_change_of_all_actors` now asks for the packets after the old actors have stopped, and again after the new one's restart. The tester's script passes.

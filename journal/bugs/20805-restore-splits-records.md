@@ -1,6 +1,6 @@
 # 20805. A restore splits the record of every attack that is under way
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ It was read in the code. All actors start again together, so each closes its ent
 
 ## Fix
 
-None.
+It has the cause of [16806](16806-restart-of-all-actors-splits-a-record.md), and went with that fix: an open entry says until when more traffic would be a part of it.
 
 ## Test
 
-`tests/open/cases/operations/steps_split_record.py` is expected to fail.
+`Records.WhatADeadActorHadYetToWriteDoesNotSplitAnAttack`. The tester's script gives one record of 8.8 s.

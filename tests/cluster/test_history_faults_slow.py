@@ -70,9 +70,15 @@ def test_attacks_and_their_packets_outlast_a_restart_and_a_change_of_all_actors(
     eventually(is_whole)
     eventually(lambda: not third.get("/v1/peer/attacks")["unheard"])
     assert latest_packets() == {udp(VICTIM, 53)}
+    eventually(lambda: len(list(third.data_dir.glob("packets/*.pcap"))) >= 4)
     first.stop()
     second.stop()
     assert is_whole()
+    assert latest_packets() == {udp(VICTIM, 53)}
+    third.stop(signal.SIGTERM)
+    third.start()
+    eventually(lambda: site.ingress.call("/v1/attacks")[0] == 200)
+    assert latest_packets() == {udp(VICTIM, 53)}
 
 
 def test_an_alert_has_its_victim_from_an_actor_that_restarted_and_knows_it(up):

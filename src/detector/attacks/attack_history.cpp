@@ -107,6 +107,19 @@ void AttackHistory::add_actions(std::uint64_t serial, const Json& actions) {
   }
 }
 
+void AttackHistory::interrupt_all() {
+  std::map<std::uint64_t, Json> active;
+  std::unique_lock lock(mutex_);
+  for (const auto& [serial, entry] : attacks_) {
+    if (!entry.place.ended) {
+      Json& attack = active[serial] = Json::parse(entry.text);
+      interrupt(attack, wall_time_in(attack.at("updated")));
+    }
+  }
+  lock.unlock();
+  put(active);
+}
+
 void AttackHistory::copy(std::span<Json> entries, WallTime now) {
   std::multimap<std::pair<std::string, bool>, Stretch> known;
   if (const std::scoped_lock lock(mutex_); !entries.empty()) {
@@ -201,6 +214,33 @@ void AttackHistory::write(const std::set<std::uint64_t>& serials) {
 
 std::string AttackHistory::sample_of(std::uint64_t serial, const Entry& entry) const {
   return entry.sample ? *entry.sample : packets_->name_of(serial);
+}
+
+std::string AttackHistory::packets_named(const std::string& name) const {
+  std::string file = packets_->read(name);
+  std::unique_lock lock(mutex_);
+  const auto holds_it = [&](const auto& it) {
+    return it.second.sample == name && !packets_->name_of(it.first).empty();
+  };
+  const auto copy = file.empty() ? std::ranges::find_if(attacks_, holds_it) : attacks_.end();
+  if (copy == attacks_.end()) {
+    return file;
+  }
+  const std::string own_name = packets_->name_of(copy->first);
+  lock.unlock();
+  return packets_->read(own_name);
+}
+
+std::map<std::uint64_t, std::string> AttackHistory::lacking_packets(std::uint64_t after, std::size_t most) const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::uint64_t, std::string> names;
+  for (auto next = attacks_.upper_bound(after); next != attacks_.end() && names.size() < most; ++next) {
+    if (const auto& [serial, entry] = *next;
+        entry.sample && !entry.sample->empty() && packets_->name_of(serial).empty()) {
+      names[serial] = *entry.sample;
+    }
+  }
+  return names;
 }
 
 std::string AttackHistory::text_of(std::uint64_t serial) const {

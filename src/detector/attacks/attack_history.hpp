@@ -46,11 +46,17 @@ class AttackHistory {
   /// The field "actions" of an entry, which is empty if there is no such entry.
   [[nodiscard]] Json actions_of(std::uint64_t serial) const;
   void add_actions(std::uint64_t serial, const Json& actions);
+  /// Cuts the active attacks short, as a restart does.
+  void interrupt_all();
   /// Adds those of another replica's entries that say more than its own. Any that are active end at `now`.
   void copy(std::span<Json> entries, WallTime now);
 
   /// By the same serials.
   [[nodiscard]] PacketStore& packets() const { return *packets_; }
+  /// The packets of this name, which may be a copy of another replica's. Empty if it has none.
+  [[nodiscard]] std::string packets_named(const std::string& name) const;
+  /// By serial, the names of the packets that it lacks of the first so many copied entries after a serial.
+  [[nodiscard]] std::map<std::uint64_t, std::string> lacking_packets(std::uint64_t after, std::size_t most) const;
 
   /// JSON texts, newest first. Beyond the count come their explained alerts, and their other parts around restarts.
   [[nodiscard]] std::vector<std::string> newest(const AttackSearch& search) const;

@@ -16,7 +16,6 @@ namespace {
 using Replicas = std::set<std::uint16_t>;
 
 constexpr const char* kEntriesPath = "/v1/peer/attacks";
-constexpr const char* kPacketsPath = "/v1/peer/sample";
 constexpr std::size_t kMostFiles = 32;
 
 /// Serves one call. A replica that has failed to answer is not asked again.
@@ -171,7 +170,7 @@ class HistoryReader {
       }
     };
     fetch_from(names_of(sources_));
-    // The packets of an entry that was copied stay with the replica that took them.
+    // The packets of an entry that was copied may have yet to follow it.
     if (files.empty() && !call.query.empty()) {
       fetch_from(detector::names_of(peers_->roster->get()->cluster, Role::kReplica));
     }
@@ -201,7 +200,7 @@ HttpResponse list_entries(const HistoryHost& at, const Request& request) {
 HttpResponse give_packets(const HistoryHost& at, const Request& request) {
   Json files = Json::object();
   for (const std::string_view name : request.values("name") | std::views::take(kMostFiles)) {
-    if (const std::string file = at.history->history().packets().read(std::string(name)); !file.empty()) {
+    if (const std::string file = at.history->history().packets_named(std::string(name)); !file.empty()) {
       files[std::string(name)] = absl::Base64Escape(file);
     }
   }

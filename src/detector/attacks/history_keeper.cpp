@@ -1,9 +1,11 @@
 #include "detector/attacks/history_keeper.hpp"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <condition_variable>
+#include <ranges>
 
 namespace tallycast::detector {
 namespace {
@@ -21,6 +23,7 @@ constexpr Duration kPause = milliseconds(1500);
 constexpr Duration kProbeTimeout = milliseconds(500);
 constexpr Duration kPageTimeout = seconds(2);
 constexpr std::size_t kEntriesInPage = 500;
+constexpr std::size_t kFilesInCall = 16;
 constexpr std::size_t kClocksCompared = 5;
 constexpr Duration kBetweenComparisons = seconds(2);
 /// Entries that are dated this far apart are still joined.
@@ -89,8 +92,9 @@ void HistoryKeeper::run(const std::stop_token& stop) {
       catch_up(stop);
       next_try = Clock::now() + std::exchange(wait, std::min(2 * wait, kLongestWait));
     }
+    copy_packets();
     const Time now = Clock::now();
-    wake = std::clamp(next_try, now, now + kTick);
+    wake = std::clamp(next_try, now, now + (lenders_.empty() ? kTick : kFirstWait));
     std::unique_lock lock(mutex_);
     if (asked_.wait_until(lock, stop, wake, [this] { return std::exchange(was_asked_, false); })) {
       wait = kFirstWait;
@@ -144,6 +148,9 @@ void HistoryKeeper::copy_from(NodeName replica, const std::stop_token& stop) try
     after = page.body.at("last");
     if (entries.size() < kEntriesInPage) {
       uncopied_.erase(replica.id);
+      if (after != 0) {
+        lenders_.try_emplace(replica.id);
+      }
       const auto its_unheard = page.body.at("unheard").get<std::set<std::uint16_t>>();
       const std::scoped_lock lock(mutex_);
       std::erase_if(unheard_, [&](std::uint16_t id) { return !its_unheard.contains(id); });
@@ -152,6 +159,33 @@ void HistoryKeeper::copy_from(NodeName replica, const std::stop_token& stop) try
   }
 } catch (const Json::exception&) {
   return;  // It stays unheard.
+}
+
+void HistoryKeeper::copy_packets() {
+  for (const Time end = Clock::now() + kTick;
+       !lenders_.empty() && history_.packets().keeps_up() && Clock::now() < end;) {
+    auto& [lender, after] = *lenders_.begin();
+    const std::map<std::uint64_t, std::string> names = history_.lacking_packets(after, kFilesInCall);
+    if (names.empty()) {
+      lenders_.erase(lenders_.begin());
+      continue;
+    }
+    Call call{.path = kPacketsPath, .timeout = kPageTimeout};
+    std::ranges::for_each(std::views::values(names), [&](const auto& name) { call.query.emplace_back("name", name); });
+    const HttpAnswer answer = peers_.ask({Role::kReplica, lender}, call);
+    if (!answer.ok()) {
+      uncopied_.insert(lenders_.extract(lenders_.begin()).key());
+      continue;
+    }
+    for (const auto& [serial, name] : names) {
+      const auto text = answer.body.find(name);
+      if (std::string file;
+          text != answer.body.end() && text->is_string() && absl::Base64Unescape(text->get<std::string>(), &file)) {
+        history_.packets().put(serial, "copy", std::move(file));
+      }
+      after = serial;
+    }
+  }
 }
 
 // Every actor asks the same replicas, so they all go by the same clock, even if that is wrong.

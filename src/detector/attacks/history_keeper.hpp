@@ -18,6 +18,7 @@
 namespace tallycast::detector {
 
 inline constexpr const char* kHistoryPath = "/v1/peer/history";
+inline constexpr const char* kPacketsPath = "/v1/peer/sample";
 
 /// An actor that starts, is newly chosen, or has been paused or cut off, copies what it lacks from the other replicas.
 /// Every replica has one, since it may have been an actor. It has a thread of its own, and any thread may use it.
@@ -43,6 +44,8 @@ class HistoryKeeper {
   bool follow_actors(bool was_paused);
   void catch_up(const std::stop_token& stop);
   void copy_from(NodeName replica, const std::stop_token& stop);
+  /// Fetches the packets of copied entries, for about as long as a tick.
+  void copy_packets();
   void compare_clocks();
 
   std::uint16_t id_;
@@ -56,6 +59,8 @@ class HistoryKeeper {
   std::set<std::uint16_t> uncopied_;
   /// By replica, the last serial that was copied.
   std::map<std::uint16_t, std::uint64_t> copied_;
+  /// The replicas that may have packets of copied entries, each with the last own serial for which it was asked.
+  std::map<std::uint16_t, std::uint64_t> lenders_;
   /// The actors, and former ones that are unheard.
   std::set<std::uint16_t> keepers_;
   /// When this replica last heard the switches.

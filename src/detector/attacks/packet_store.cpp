@@ -162,6 +162,11 @@ std::string PacketStore::read(const std::string& name) const try {
   return "";  // It has just given way, or someone has removed it.
 }
 
+bool PacketStore::keeps_up() const {
+  const std::scoped_lock lock(mutex_);
+  return bytes_in_memory_ <= room_.bytes_in_memory / 2;
+}
+
 std::string PacketStore::problem() const {
   const std::scoped_lock lock(mutex_);
   return problem_;

@@ -46,6 +46,8 @@ class PacketStore {
   [[nodiscard]] std::string name_of(std::uint64_t serial) const;
   /// Empty if it has none of that name.
   [[nodiscard]] std::string read(const std::string& name) const;
+  /// Whether the disk has taken enough for more files to be put at leisure.
+  [[nodiscard]] bool keeps_up() const;
   /// Why the files are not up to date, or empty.
   [[nodiscard]] std::string problem() const;
 

@@ -160,6 +160,13 @@ void Recorder::flush(SampleFeed& feed, const Archive& archive, Time now) {
   }
 }
 
+void Recorder::abandon(SampleFeed& feed, const Archive& archive, Time now) {
+  flush(feed, archive, now);
+  archive.history->interrupt_all();
+  files_.clear();
+  due_ = {};
+}
+
 void Recorder::serve(const WholeSubject& subject, SampleFeed& feed, const Archive& archive, Time now) {
   File& file = files_.at(subject);
   Chronicle& chronicle = file.chronicle;

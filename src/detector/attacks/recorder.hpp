@@ -50,6 +50,8 @@ class Recorder {
   void turn(SampleFeed& feed, const Archive& archive, Time now);
   /// The same for all of them, before the actor stops.
   void flush(SampleFeed& feed, const Archive& archive, Time now);
+  /// Flushes them, cuts their records short and drops them, as no more samples will come.
+  void abandon(SampleFeed& feed, const Archive& archive, Time now);
   [[nodiscard]] std::optional<Time> due() const;
   [[nodiscard]] bool follows(const WholeSubject& subject) const { return files_.contains(subject); }
 
