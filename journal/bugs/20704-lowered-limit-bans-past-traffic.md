@@ -1,6 +1,6 @@
 # 20704. A lowered limit bans hosts for traffic that had ended under the old one
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ This was read in the code. `PastRules::allow` in src/detector/proof/past_rules.c
 
 ## Fix
 
-None yet. A proof that begins before a change could also be held against the limits of that time.
+A proof that reaches back before a change must now also pass one of the allowances that the earlier rules had for its victim, unless those are the same as today's. That covers limits, windows, kinds and `ban_unit`. Otherwise it is only a reading, which extends a standing ban and starts none. [The design](../proofs-across-rules.md) has the other options.
 
 ## Test
 
-`tests/open/cases/connectors/lowered_limit_bans_past_traffic.py` shows it.
+`PastRulesTest.ALateRecordMustPassTheLimitsOfItsOwnTime` and `PastRulesTest.APrefixIsNotBannedWholeForTrafficFromBeforeItWasOneVictim`. The tester's script passes.

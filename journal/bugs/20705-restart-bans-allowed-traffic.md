@@ -1,6 +1,6 @@
 # 20705. After the actors restart, a late flow record bans a host for traffic that was allowed
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ This was read in the code. `PastRules::allow` in src/detector/proof/past_rules.c
 
 ## Fix
 
-None yet. The guard could go by `proved_from`. A flood that goes on through a start would then wait for one more proof.
+The guard goes by the start of the proof. If all actors start again during a flood that has no ban yet, the ban waits for a proof from later traffic. Under flow records that takes up to two timeouts. See [the design](../proofs-across-rules.md).
 
 ## Test
 
-`tests/open/cases/connectors/restart_bans_allowed_traffic.py` shows it, and with `--applies` the other way.
+`PastRulesTest.RulesThatAreNotKnownMayHaveSparedTheTrafficOfTheirTime`. It replaces a test which expected a ban from a proof that began before the actor's start. The tester's script passes, with `--applies` too.

@@ -1,6 +1,6 @@
 # 20804. Naming other actors during a flood records an attack that never was
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,13 +16,12 @@ The script changes the actors four times, and got a false record of 13.8 s. Appl
 
 ## Cause
 
-This is a guess from the code. A new actor has counts of the alert from before it asked for samples, and records them as the rest of the traffic.
-`explain_unfetched` in attack_merge.cpp hides such a record only if it is marked partial, which this one is not, and if it shares its id with a record of an actor that heard everything.
+There were two. A new actor had counts of the alert from before its first samples, and took them for other traffic. And a replica that was no longer an actor kept its chronicle open: the meters went on counting, while the ingresses sent it no samples. Named again, it recorded the difference.
 
 ## Fix
 
-None.
+A new actor now compares counts with samples only from where its samples begin. A replica that stops being an actor, or becomes one, drops its cases and samples, and cuts its open records short as a restart does.
 
 ## Test
 
-`tests/open/cases/operations/steps_split_record.py actors` is expected to fail.
+`test_an_actor_that_is_dropped_and_named_again_invents_no_attack`. The tester's script gives one record of 24.5 s. That record names a missing ingress, though the actors between them heard all of the flood.

@@ -81,6 +81,22 @@ def test_attacks_and_their_packets_outlast_a_restart_and_a_change_of_all_actors(
     assert latest_packets() == {udp(VICTIM, 53)}
 
 
+def test_an_actor_that_is_dropped_and_named_again_invents_no_attack(up, tmp_path):
+    site = Site(up, 0)
+
+    def length():
+        return max((it["duration_ms"] for it in site.history()["attacks"] if it["victim"]), default=0)
+
+    with site.flooding():
+        for actor in (0, 1, 0):
+            (tmp_path / "rules.toml").write_text(rules(actor))
+            site.cluster.run("reload")
+            goal = length() + 4000
+            eventually(lambda: length() > goal)
+    eventually(lambda: not any(it["active"] for it in site.history()["attacks"]))
+    assert [it["victim"] for it in site.history()["attacks"]] == [VICTIM]
+
+
 def test_an_alert_has_its_victim_from_an_actor_that_restarted_and_knows_it(up):
     site = Site(up, 0, 1)
     first, second, *_ = site.replicas

@@ -128,7 +128,7 @@ std::shared_ptr<const Findings> AttackTracker::findings_of(const Case& attack) c
 
 // The actor takes new rules on a thread of its own, and may have them before this one does.
 void AttackTracker::weigh(Case& attack, Conviction& flood) {
-  flood.is_proof = flood.is_proof && past_rules_.allow(flood, attack.alert.rule, *configuration_->table);
+  flood.is_proof = flood.is_proof && past_rules_.allow(flood, attack.alert.rule, ban_rules());
   if (!flood.is_proof) {
     return;
   }
@@ -173,7 +173,8 @@ void AttackTracker::run() {
     const std::optional<Heard> heard = host_.heard(Clock::now());
     const auto mail = mail_.take();
     follow_configuration();
-    for (const Alert& alert : std::views::values(mail)) {
+    follow_role();
+    for (const Alert& alert : std::views::values(mail) | std::views::take(is_actor_ ? std::ssize(mail) : 0)) {
       take(alert);
     }
     if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
@@ -217,12 +218,25 @@ BanRules AttackTracker::ban_rules() const {
 void AttackTracker::follow_configuration() {
   if (auto latest = host_.configuration(); latest != configuration_) {
     if (configuration_ && configuration_->rules.digest != latest->rules.digest) {
-      past_rules_.note_replaced(configuration_->rules.policy, configuration_->rules.actions, Clock::now());
+      past_rules_.note_replaced(ban_rules(), Clock::now());
     }
     configuration_ = std::move(latest);
     for (Case& attack : std::views::values(cases_)) {
       apply_terms(attack);
     }
+  }
+}
+
+void AttackTracker::follow_role() {
+  const auto actors = configuration_->rules.actions.actors_in(host_.samples.peers.roster->get()->cluster);
+  if (const bool is_actor = std::ranges::count(actors, keeper_->id()) != 0; is_actor != is_actor_) {
+    is_actor_ = is_actor;
+    recorder_.abandon(feed_, archive(), Clock::now());
+    feed_ = {};
+    cases_.clear();
+    serials_.clear();
+    latest_serials_.clear();
+    agenda_ = {};
   }
 }
 
@@ -266,6 +280,7 @@ void AttackTracker::enter_host(Case& attack, Time now) {
   for (Conviction& conviction : convictions_by(attack.alert, host_.metered(attack.latest_alert), now)) {
     // A proof under a limit that has changed since is only a reading.
     conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed;
+    conviction.passed = conviction.is_proof ? terms.allowance : conviction.passed;
     conviction.findings = findings_of(attack);
     weigh(attack, conviction);
     if (conviction.is_proof) {

@@ -102,6 +102,8 @@ class AttackTracker {
   [[nodiscard]] std::shared_ptr<const Findings> findings_of(const Case& attack) const;
   void weigh(Case& attack, Conviction& flood);
   void follow_configuration();
+  /// A replica that stops being an actor gets no more samples, so it drops its cases as one that stops running does.
+  void follow_role();
   [[nodiscard]] BanRules ban_rules() const;
   /// Null unless the alert is on a target that still has its limit.
   [[nodiscard]] const TargetPolicy* rule_of_target(const Alert& alert) const;
@@ -140,6 +142,7 @@ class AttackTracker {
   PastRules past_rules_{started_};
   // The thread's own.
   std::shared_ptr<const Configuration> configuration_;
+  bool is_actor_ = true;
   SampleFeed feed_;
   Time next_follow_;
   Couriers couriers_;

@@ -132,6 +132,29 @@ OwnTerms BanRules::own_terms(const Prefix& part, const Allowance& wider) const {
   return own;
 }
 
+std::vector<Allowance> BanRules::allowances_for(const Prefix& victim, const std::string& name) const {
+  if (victim == kWholeSum) {
+    const Group* const group = policy->groups.named(name);
+    return {group == nullptr ? Allowance{}
+                             : Allowance{group->sum_limit, std::max(config->confirm, group->window.value_or(window))}};
+  }
+  std::vector<Allowance> allowances;
+  const auto add = [&](const Terms& terms) {
+    if (terms.may_ban_prefix || victim.length() == victim.address().width()) {
+      allowances.push_back(terms.of_part(victim, terms.allowance).allowance);
+    }
+  };
+  const std::optional<Key> key = table->find(victim);
+  if (const auto tracked = key && !table->retired(*key) ? victim : tracked_around(victim, *table);
+      tracked && (*tracked == victim || victim.length() == victim.address().width())) {
+    add(terms_for(*tracked));
+  }
+  for (const TargetPolicy* const rule : policy->targets.applying_to(victim)) {
+    add(terms_for(*rule, victim));
+  }
+  return allowances;
+}
+
 bool BanRules::is_one_host(const Prefix& prefix) const {
   const auto is_host = [&](const TargetPolicy* rule) { return rule->takes_for_host(prefix); };
   return prefix.length() == prefix.address().width() ||

@@ -43,6 +43,8 @@ struct BanRules {
   /// For a part of a prefix that has the `wider` allowance. A figure that a host has for itself takes the place of that
   /// one's.
   [[nodiscard]] OwnTerms own_terms(const Prefix& part, const Allowance& wider) const;
+  /// Each of these is enough for a ban of the victim, or with kWholeSum for a diversion of the group with this name.
+  [[nodiscard]] std::vector<Allowance> allowances_for(const Prefix& victim, const std::string& group) const;
   /// Whether it is one address, or lies in one IPv6 host and holds no other.
   [[nodiscard]] bool is_one_host(const Prefix& prefix) const;
 

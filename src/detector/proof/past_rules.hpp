@@ -9,21 +9,22 @@
 
 namespace tallycast::detector {
 
-/// A proof can come long after its traffic. It starts a ban only if the rules of that traffic's time allowed one too.
+/// A proof can come long after its traffic. It starts a ban only if the rules of that traffic's time would have.
 class PastRules {
  public:
-  /// Of the rules before `start` nothing is known, so a flood that had ended by then gets no ban.
+  /// Of the rules before `start` nothing is known, so the traffic of that time proves no ban.
   explicit PastRules(Time start) : known_from_(start) {}
 
   /// These have been in force until now.
-  void note_replaced(Policy policy, ActionConfig config, Time now);
-  /// `group` is that of a flood on a sum.
-  [[nodiscard]] bool allow(const Conviction& flood, const std::string& group, const PrefixTable& table) const;
+  void note_replaced(const BanRules& rules, Time now);
+  /// The flood was proved under `present`. `group` is that of a flood on a sum.
+  [[nodiscard]] bool allow(const Conviction& flood, const std::string& group, const BanRules& present) const;
 
  private:
   struct Past {
     Policy policy;
     ActionConfig config;
+    Duration window;
     Time until;
   };
 

@@ -9,19 +9,30 @@ namespace {
 
 class PastRulesTest : public testing::Test, public RuledWorld {
  protected:
-  void replace_at(Duration at, const std::string& more) {
+  void replace_at(Duration at, const std::string& more) { past_.note_replaced(rules_in(parsed(more)), start_ + at); }
+  /// The flood has passed the present limit, which is 1,000 packets a second.
+  bool bans(const char* victim, Duration from, Duration to, double packets_per_s = 5000) {
+    return past_.allow({.prefix = Prefix::parse(victim),
+                        .passed = {{.packets_per_s = 1000}, 1s},
+                        .proved = {.packets_per_s = packets_per_s},
+                        .proved_from = start_ + from,
+                        .last_over = start_ + to},
+                       "", rules_in(present));
+  }
+  static RulesFile parsed(const std::string& more) {
     Settings node{.rules_file = "rules.toml"};
     node.cluster.replicas.resize(1);
-    const auto file =
-        RulesFile::parse(node, "version = 1\n[actions]\njson_lines = '/lines'\n[detect]\npps = 1000\n" + more);
-    past_.note_replaced(file.policy, file.actions, start_ + at);
-  }
-  bool bans(const char* host, Duration from, Duration to) {
-    return past_.allow({.prefix = Prefix::parse(host), .proved_from = start_ + from, .last_over = start_ + to}, "",
-                       *table);
+    return RulesFile::parse(
+        node, "version = 1\n[actions]\njson_lines = '/lines'\nconfirm_ms = 1000\n[detect]\npps = 1000\n" + more);
   }
 
+  RulesFile present = parsed("");
+
  private:
+  [[nodiscard]] BanRules rules_in(const RulesFile& file) const {
+    return {&file.policy, &file.actions, table.get(), file.window};
+  }
+
   Time start_ = Time() + 1h;
   PastRules past_{start_};
 };
@@ -35,9 +46,31 @@ TEST_F(PastRulesTest, ALateRecordOfAFloodThatWasSparedStartsNoBan) {
   EXPECT_TRUE(bans("10.0.0.6/32", 80s, 90s));
 }
 
-TEST_F(PastRulesTest, RulesThatAreNotKnownMayHaveSparedAFloodThatEndedUnderThem) {
+TEST_F(PastRulesTest, ALateRecordMustPassTheLimitsOfItsOwnTime) {
+  replace_at(100s,
+             "[[group]]\nname = 'a'\nprefixes = ['10.0.1.0/24']\npps = 10000\n"
+             "[[group]]\nname = 'b'\nprefixes = ['10.0.2.0/24']\nhost_pps = 10000");
+  EXPECT_TRUE(bans("10.0.0.7/32", 90s, 150s));
+  for (const char* host : {"10.0.1.7/32", "10.0.2.7/32"}) {
+    EXPECT_FALSE(bans(host, 90s, 150s));
+    EXPECT_TRUE(bans(host, 90s, 150s, 20'000));
+    EXPECT_TRUE(bans(host, 100s, 150s));
+  }
+}
+
+TEST_F(PastRulesTest, APrefixIsNotBannedWholeForTrafficFromBeforeItWasOneVictim) {
+  const std::string whole = "[[group]]\nname = 'a'\nprefixes = ['10.0.1.0/24']\nban_unit = 'prefix'";
+  present = parsed(whole);
+  replace_at(100s, "");
+  replace_at(110s, whole);
+  EXPECT_FALSE(bans("10.0.1.0/24", 90s, 150s));
+  EXPECT_TRUE(bans("10.0.1.0/24", 100s, 150s));
+}
+
+TEST_F(PastRulesTest, RulesThatAreNotKnownMayHaveSparedTheTrafficOfTheirTime) {
   EXPECT_FALSE(bans("10.0.0.7/32", -2s, -1s));
-  EXPECT_TRUE(bans("10.0.0.7/32", -2s, 1s));
+  EXPECT_FALSE(bans("10.0.0.7/32", -2s, 1s));
+  EXPECT_TRUE(bans("10.0.0.7/32", 0s, 1s));
   for (Duration at = 10s; at <= 50s; at += 10s) {
     EXPECT_TRUE(bans("10.0.0.7/32", 8s, 9s));
     replace_at(at, "");
