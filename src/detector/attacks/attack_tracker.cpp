@@ -174,7 +174,7 @@ void AttackTracker::run() {
     const auto mail = mail_.take();
     follow_configuration();
     follow_role();
-    for (const Alert& alert : std::views::values(mail) | std::views::take(is_actor_ ? std::ssize(mail) : 0)) {
+    for (const Alert& alert : std::views::values(mail)) {
       take(alert);
     }
     if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
@@ -350,6 +350,9 @@ void AttackTracker::record(Case& attack, const Alert& alert) {
 }
 
 void AttackTracker::take(const Alert& alert) {
+  if (!is_actor_) {
+    return;
+  }
   const auto serial = serials_.find(alert.id);
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);

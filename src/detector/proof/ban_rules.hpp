@@ -44,7 +44,7 @@ struct BanRules {
   /// one's.
   [[nodiscard]] OwnTerms own_terms(const Prefix& part, const Allowance& wider) const;
   /// Each of these is enough for a ban of the victim, or with kWholeSum for a diversion of the group with this name.
-  [[nodiscard]] std::vector<Allowance> allowances_for(const Prefix& victim, const std::string& group) const;
+  [[nodiscard]] std::vector<Allowance> allowances_for(const Prefix& victim, const std::string& name) const;
   /// Whether it is one address, or lies in one IPv6 host and holds no other.
   [[nodiscard]] bool is_one_host(const Prefix& prefix) const;
 
