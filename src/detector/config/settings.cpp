@@ -312,7 +312,7 @@ HostInterfaces Settings::interfaces_beside(std::uint16_t id) const {
     if (!input.interface.empty() && std::ranges::any_of(input.replicas, is_beside)) {
       beside.names.push_back(input.interface);
       if (input.inside.tunnel != Tunnel::kNone) {
-        beside.insides.emplace(input.interface, input.inside.tunnel);
+        beside.insides.emplace(input.interface, input.inside);
       }
     }
   }

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <netinet/in.h>
 
 #include <algorithm>
 #include <array>
+#include <cstddef>
 #include <map>
 #include <memory>
 #include <set>
@@ -40,16 +42,27 @@ Uppers ask_for_lowers() {
   return reversed;
 }
 
-/// Those at which the host takes packets from others.
-std::set<std::uint32_t> addressed_interfaces() {
-  std::set<std::uint32_t> indexes;
+void visit_addresses(const std::function<void(const ifaddrs&, const Address&)>& visitor) {
   ifaddrs* first = nullptr;
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(::getifaddrs(&first) == 0 ? first : nullptr, &::freeifaddrs);
   for (const ifaddrs* one = list.get(); one != nullptr; one = one->ifa_next) {
-    if (one->ifa_addr != nullptr && one->ifa_addr->sa_family != AF_PACKET && (one->ifa_flags & IFF_LOOPBACK) == 0) {
-      indexes.insert(interface_index(one->ifa_name));
+    const auto* const bytes = reinterpret_cast<const std::uint8_t*>(one->ifa_addr);
+    if (bytes != nullptr && one->ifa_addr->sa_family == AF_INET) {
+      visitor(*one, ipv4_at({bytes, sizeof(sockaddr_in)}, offsetof(sockaddr_in, sin_addr)));
+    } else if (bytes != nullptr && one->ifa_addr->sa_family == AF_INET6) {
+      visitor(*one, ipv6_at({bytes, sizeof(sockaddr_in6)}, offsetof(sockaddr_in6, sin6_addr)));
     }
   }
+}
+
+/// Those at which the host takes packets from others.
+std::set<std::uint32_t> addressed_interfaces() {
+  std::set<std::uint32_t> indexes;
+  visit_addresses([&](const ifaddrs& one, const Address& /*address*/) {
+    if ((one.ifa_flags & IFF_LOOPBACK) == 0) {
+      indexes.insert(interface_index(one.ifa_name));
+    }
+  });
   return indexes;
 }
 
@@ -65,15 +78,22 @@ std::set<std::uint32_t> reached_from(std::uint32_t index, const Uppers& uppers) 
   return reached;
 }
 
-/// The host's tunnels of this kind whose packets may come by that interface.
-std::vector<std::uint32_t> tunnels_over(std::uint32_t port, Tunnel kind) {
+/// The host's tunnels that may get the copies which come by that port. The host takes a packet for any of its addresses
+/// at any port, so the way to a tunnel matters only if the mirror names no end.
+std::vector<std::uint32_t> tunnels_over(std::uint32_t port, const Mirror& mirror) {
+  bool ends_here = false;
+  visit_addresses([&](const ifaddrs& /*one*/, const Address& own) {
+    ends_here = ends_here || std::ranges::any_of(mirror.to, [&](const Prefix& end) { return end.contains(own); });
+  });
   std::vector<std::uint32_t> tunnels;
   visit_links([&](const LinkState& link) {
-    if (link.ends(kind)) {
+    if (link.ends(mirror.tunnel)) {
       tunnels.push_back(link.index);
     }
   });
-  std::erase_if(tunnels, [port](std::uint32_t tunnel) { return !way_to(tunnel).possible.contains(port); });
+  std::erase_if(tunnels, [&](std::uint32_t tunnel) {
+    return mirror.to.empty() ? !way_to(tunnel).possible.contains(port) : !ends_here;
+  });
   return tunnels;
 }
 
@@ -136,7 +156,7 @@ std::vector<std::string> StackWatch::joined() {
   return interface_names(added);
 }
 
-std::string overlap_among(std::span<const std::string> interfaces, const std::map<std::string, Tunnel>& insides) {
+std::string overlap_among(std::span<const std::string> interfaces, const std::map<std::string, Mirror>& insides) {
   const Uppers uppers = interfaces.size() > 1 ? ask_for_uppers() : Uppers();
   for (const std::string& lower : interfaces) {
     std::set<std::uint32_t> reached = reached_from(interface_index(lower), uppers);

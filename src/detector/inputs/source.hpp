@@ -166,15 +166,15 @@ std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& in
 /// The interfaces that one host's replicas read.
 struct HostInterfaces {
   std::vector<std::string> names;
-  /// The kind of tunnel that an input looks inside, for those that have one.
-  std::map<std::string, Tunnel> insides;
+  /// The tunnel that an input looks inside, for those that have one.
+  std::map<std::string, Mirror> insides;
 
   /// As overlap_among().
   [[nodiscard]] std::string overlap() const;
 };
 
 /// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
-std::string overlap_among(std::span<const std::string> interfaces, const std::map<std::string, Tunnel>& insides = {});
+std::string overlap_among(std::span<const std::string> interfaces, const std::map<std::string, Mirror>& insides = {});
 
 struct ExporterOptions {
   ExportProtocol protocol = ExportProtocol::kSflow;

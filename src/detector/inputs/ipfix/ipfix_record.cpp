@@ -203,7 +203,7 @@ std::optional<FlowRecord> RecordCursor::reverse_flow(const FlowHeader& header, s
   for (const Element element : {kInput, kOutput}) {
     other.values_.at(raw(element)) = other.number(element) != 0 ? other.bytes(element) : Bytes{};
   }
-  share(kInput, has(kOutput) ? kOutput : kInput);
+  share(kInput, number(kOutput) != 0 ? kOutput : kInput);
   share(kOutput, kInput);
   other.values_[raw(kDirection)] = bytes(kDirection);
   FlowRecord record = other.flow(header, boot_ms);

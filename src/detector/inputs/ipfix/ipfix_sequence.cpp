@@ -24,7 +24,9 @@ FlowSequence::Run& FlowSequence::run_of(const FlowHeader& header, std::uint16_t 
     if (run.port != port) {
       return UINT32_MAX;
     }
-    if (ahead <= std::clamp<std::int64_t>(kLargestGap + (passed_ms * kFastestExport), kLargestGap, kLongestStep)) {
+    // A long step that ends at a lower number is more likely a restart than a loss.
+    const std::int64_t lost = header.sequence < run.number ? 0 : passed_ms * kFastestExport;
+    if (ahead <= std::clamp<std::int64_t>(kLargestGap + lost, kLargestGap, kLongestStep)) {
       return ahead == run.size ? 0 : ahead;
     }
     // A lower number with a later time is a restart.

@@ -92,12 +92,15 @@ TEST_F(FlowLimits, ALongOutageOfABusyRouterIsReportedInFull) {
 }
 
 TEST_F(FlowLimits, ARestartAfterALongOutageIsNoGap) {
-  router.sequence = 30'000'000;
-  begin();
-  now += 3h;
-  router.sequence = 0;
-  begin();
-  send({flow(1)});
+  for (const std::uint32_t before : {30'000'000U, UINT32_MAX - 10'000'000}) {
+    now += 3h;
+    router = {.domain = before, .sequence = before};
+    begin();
+    now += 3h;
+    router.sequence = 0;
+    begin();
+    send({flow(1)});
+  }
   EXPECT_EQ(meter.counters().flows_missed, 0U);
 }
 
@@ -123,6 +126,8 @@ TEST_F(FlowLimits, AProbeThatNamesOnePortSeesTheAnswersThere) {
   declared.border_ports = {3};
   send_biflow({{10, 4, 3}});
   EXPECT_EQ(packets(), 3000U);
+  send_biflow({{10, 4, 3}, {14, 4, 0}});
+  EXPECT_EQ(packets(), 6000U);
 }
 
 TEST_F(FlowLimits, ASampledPacketBehindLabelsCounts) {

@@ -152,11 +152,11 @@ TEST_F(StackedInputs, ATunnelOverlapsItsPortOnlyIfThatInputLooksInsideSuchTunnel
   if (!ip("link add wrapped type vxlan id 7 dev near0 dstport 4789 nolearning")) {
     GTEST_SKIP() << "the kernel has no VXLAN";
   }
-  const auto trial = [&](const std::string& port, Tunnel inside) {
-    return [this, port, inside] {
+  const auto trial = [&](const std::string& port, Tunnel inside, const std::vector<Prefix>& ends = {}) {
+    return [this, port, inside, ends] {
       Settings settings{.cluster = cluster};
       settings.inputs = {{.replicas = {0}, .interface = "wrapped"},
-                         {.replicas = {1}, .interface = port, .inside = {inside}}};
+                         {.replicas = {1}, .interface = port, .inside = {inside, ends, ends}}};
       inputs.at(0)->try_out(settings);
     };
   };
@@ -165,6 +165,8 @@ TEST_F(StackedInputs, ATunnelOverlapsItsPortOnlyIfThatInputLooksInsideSuchTunnel
   EXPECT_NO_THROW(trial("near0", Tunnel::kNone)());
   EXPECT_NO_THROW(trial("near0", Tunnel::kGre)());
   EXPECT_NO_THROW(trial("near1", Tunnel::kVxlan)());
+  EXPECT_THROW(trial("near1", Tunnel::kVxlan, {Prefix::parse("198.18.0.1")})(), Error);
+  EXPECT_NO_THROW(trial("near0", Tunnel::kVxlan, {Prefix::parse("198.18.9.9")})());
 }
 
 TEST_F(StackedInputs, NoFrameCountsTwiceWhileAReaderMovesIntoXdp) {
