@@ -1,6 +1,6 @@
 """P1, P9: a router's traffic is counted, or it is reported.
 
-Trigger: a probe on a border port sends biflows under RFC 5103. It names that port as the ingress, and its template has an
+Trigger: a probe on a border port sends biflows under RFC 5103. It names that port as the ingress. Its template has an
 egress too, which it leaves at 0, for unknown. The answers are three times the limit.
 Result: the answers are in no total and raise no alert, and detection is `full`.
 With --control the template has no egress.
@@ -25,5 +25,5 @@ got = site.packets()
 site.packets(flowrig.OTHER_NET) or flowrig.give_up("the probe is not counted at all")
 flowrig.verdict(
     got != sent and not faults,
-    f"expected {sent} packets and an alert, or a report; got {got}, {alerts} alerts, detection {state}, faults {faults}",
+    f"expected {sent} packets, or a report; got {got}, {alerts} alerts, detection {state}, faults {faults}",
 )

@@ -1,6 +1,6 @@
 """I8: lost records are reported, and a router's restart is no loss.
 
-Trigger: an IPFIX router has run for long, so its sequence number is near the top of its range. Its exporter restarts, is
+Trigger: an IPFIX router has run for long, so its number is near the top of its range. Its exporter restarts, is
 silent for 12 s, and numbers from 0 again. Nothing is lost.
 Result: the replica counts ten million records as missed, and says that it is losing records.
 With --control the number was in the lower half of its range.
