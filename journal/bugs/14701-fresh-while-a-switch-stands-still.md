@@ -51,7 +51,7 @@ In health it should cost nothing, since a taker already counted the wait of its 
 The first version set τ itself back. A taker can date only a τ that is later than one of its last two samples of the switch's clock, so with slow disks it would have had no proof at all, and never caught up. The separate field leaves the proof of what is saved as it was.
 
 What is left is an update that a switch has stamped and given to nobody. Take two histories with a spare switch B. In the first, B stamps an update and stands still. In the second, it stands still a moment sooner. Every other node gets the same datagrams in both, until the publisher sends the update again through A. The first history needs a stale answer 20 ms after the stamp, and the second allows a fresh one.
-So a node could keep that half of P4 only by calling itself stale whenever any switch has been silent for 20 ms, until every publisher has been heard since. Each switch would need to send every taker a datagram in each tick, and the loss of an idle spare would cost up to 300 ms of freshness. That was not built. Nobody can act on such a stamp meanwhile, since a publisher learns it only with its acknowledgment. No second reader has tried to break this argument yet.
+So a node could keep that half of P4 only by calling itself stale whenever any switch has been silent for 20 ms, until every publisher has been heard since. Each switch would need to send every taker a datagram in each tick, and the loss of an idle spare would cost up to 300 ms of freshness. That was not built. Nobody can act on such a stamp meanwhile, since a publisher learns it only with its acknowledgment. Another model [tried to break this argument](../runs/review-operations-inputs-0.14.0.md), and could not.
 
 ## Test
 

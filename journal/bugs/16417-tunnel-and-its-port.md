@@ -16,7 +16,7 @@ One input read a port with `inside = "vxlan"`, and another the host's VXLAN inte
 
 ## Fix
 
-An input that looks inside a kind of tunnel overlaps each of the host's tunnels of that kind whose packets may come by its port, and all that lies above those. A port that is read without `inside` counts only the outer packets, so that pair stays allowed.
+An input that looks inside a kind of tunnel overlaps each of the host's tunnels of that kind whose packets may come by its port, and all that lies above those. A port that is read without `inside` counts only the outer packets, so that pair stays allowed. [21004](21004-tunnel-by-another-way-counts-twice.md) corrected which tunnels those are.
 
 ## Test
 

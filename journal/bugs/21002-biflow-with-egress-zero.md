@@ -1,6 +1,6 @@
 # 21002. A biflow's answers are lost in silence if its egress is 0
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -18,8 +18,8 @@ It was read in the code. `RecordCursor::reverse_flow` takes a reverse port of 0 
 
 ## Fix
 
-None. A router may also write 0 for a flow that it dropped or took itself. So if 0 cannot stand for the probe's one port, answers that come by an unknown port should be reported.
+An egress of 0 now counts as not stated, so the answers come by the flow's one port.
 
 ## Test
 
-`tests/open/cases/changes/biflow_with_egress_zero.py` is expected to fail.
+`FlowLimits.AProbeThatNamesOnePortSeesTheAnswersThere` failed before the fix. The finder's script passes.

@@ -1,6 +1,6 @@
 # 21003. A router's restart is reported as millions of lost records
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -19,8 +19,8 @@ So for a router whose numbers have been round once, the chance is 7% after a reb
 
 ## Fix
 
-None. A number that is small enough to have been reached since the silence began could be taken for a restart, or the bound could follow the run's own pace.
+A long step that ends at a lower number is a restart again. So a loss of over 2^20 records goes unreported if the numbers wrap within it.
 
 ## Test
 
-`tests/open/cases/changes/router_restart_called_loss.py` is expected to fail.
+`FlowLimits.ARestartAfterALongOutageIsNoGap` failed before the fix. The finder's script passes.

@@ -1,6 +1,6 @@
 # 21004. A tunnel and its port still count twice if the tunnel ends at a loopback address
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -19,8 +19,8 @@ But Linux takes a packet for any of the host's addresses at any port, and a VXLA
 
 ## Fix
 
-None. The test might be whether the input's `mirror_to` has an address of this host. That would also mend [21005](21005-unrelated-tunnel-is-refused.md).
+Where a mirror names its ends, it overlaps the host's tunnels of its kind exactly if `mirror_to` has one of the host's addresses. The way to the tunnel decides only for a mirror that names no ends.
 
 ## Test
 
-`tests/open/cases/changes/tunnel_overlap_misjudged.py` is expected to fail, with `loopback` and with `device`.
+`StackedInputs.ATunnelOverlapsItsPortOnlyIfThatInputLooksInsideSuchTunnels` gained the case with the fix. The finder's script failed before it, and passes.

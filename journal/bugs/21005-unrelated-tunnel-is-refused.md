@@ -1,6 +1,6 @@
 # 21005. A replica refuses to start beside a tunnel that has none of its mirror's packets
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -18,8 +18,8 @@ It was read in the code. For a tunnel with no `dev`, `way_to` calls every port p
 
 ## Fix
 
-None. See [21004](21004-tunnel-by-another-way-counts-twice.md). If the refusal stays, it should say that a `dev` for the tunnel ends it, and so should the changelog.
+It is that of [21004](21004-tunnel-by-another-way-counts-twice.md). A mirror that ends at one of the host's addresses is still refused beside any input on a tunnel of its kind, even one with other ends.
 
 ## Test
 
-`tests/open/cases/changes/tunnel_overlap_misjudged.py apart` is expected to fail.
+`StackedInputs.ATunnelOverlapsItsPortOnlyIfThatInputLooksInsideSuchTunnels` gained the case with the fix. The finder's script failed before it, and passes.
