@@ -1,6 +1,6 @@
 # 21001. After a restore, a replica is stopped or retired as if its unsaved updates were saved
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -21,8 +21,13 @@ Both `ReplicaDriver::stop` and `is_saving` trust it. Counts that are also held b
 
 ## Fix
 
-None. An inherited update with counts should keep `drained` false until it is known to be saved, or is dropped with its history.
+A publisher is not drained while it has inherited updates. It drops those of a history that has ended when it registers. For the others it had no way to learn that they were saved, since a digest names only the newest life.
+So it now asks the witnesses with the new message Saved, beside each offer. It also goes on offering until one of them confirms, where it used to give up after 40 offers.
+
+Setting `lost_track_` would have been one line, but then every later stop of that run would have reported a loss, even with all counts saved.
+
+A replica that has not registered yet cannot tell a restored shard from a spared one, so its stop exits with 1 in both.
 
 ## Test
 
-`tests/open/cases/changes/restored_replica_forgets_unsaved.py` is expected to fail, with `stop` and with `retire`.
+`test_updates_from_before_a_restore_put_off_a_retirement_until_they_are_saved`. The tester's script passes with `stop`, `retire` and `wait`.

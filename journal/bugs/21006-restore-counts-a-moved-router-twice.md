@@ -1,6 +1,6 @@
 # 21006. A restore makes a router's old owner count what the new one has counted
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -22,8 +22,10 @@ By reading, a cluster with a revision is safe if the replica has loaded the late
 
 ## Fix
 
-None. The replica could renew only if it runs by a revision, and that is the one which the restore names.
+The replica no longer renews its own grant, so samples count only on the witnesses' word. It leaves out those that wait, and logs their packets. That opens a part of [16604](16604-restore-drops-held-counts.md) again.
+
+The tester proposed to renew only under the revision that the restore names. By reading, that is not exact either. The revision that moved the router may be known only to the lost witnesses and to a new owner that the command cannot reach.
 
 ## Test
 
-`tests/open/cases/changes/restore_counts_moved_router_twice.py` is expected to fail.
+`test_a_restore_counts_no_sample_without_a_grant_and_logs_their_packets`, which replaces the test of the renewal. The tester's script passes.

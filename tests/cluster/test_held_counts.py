@@ -54,3 +54,24 @@ def test_a_restore_of_one_shard_keeps_all_that_waits_for_another(up, tmp_path, a
     for witness in cluster.witnesses[3:]:
         witness.start()
     cluster.await_totals({V6: (1500 * sent, sent)})
+
+
+@pytest.mark.parametrize("aggregators", [0, 1])
+def test_updates_from_before_a_restore_put_off_a_retirement_until_they_are_saved(up, tmp_path, aggregators):
+    cluster = up("--shards", 2, "--spare-keys", 0, "--aggregators", aggregators, replicas=2)
+    ingress, *others = cluster.replicas
+    with exporting(cluster, 1) as sample:
+        cluster.run("backup", tmp_path / "backup")
+        for witness in cluster.witnesses[3:]:
+            witness.stop()
+        sample(V6)
+        eventually(ingress.metric, "traffic_matched_packets")
+        cluster.run("restore", tmp_path / "backup", "--shard", 0)
+        retire_with_its_router(cluster)
+        assert "cannot save yet" in cluster.run("apply", status=1).stderr
+    for witness in cluster.witnesses[3:]:
+        witness.start()
+    cluster.await_totals({V6: (1500, 1)}, others)
+    cluster.run("apply")
+    eventually(ingress.gone)
+    assert ingress.process.wait() == 0

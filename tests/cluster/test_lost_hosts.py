@@ -6,7 +6,7 @@ import signal
 import time
 
 import pytest
-from harness import A, eventually, is_sanitized
+from harness import A, B, eventually, is_sanitized
 from hosted import LOW, await_problem, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
 from test_backup import save
 from test_rules import exporting
@@ -66,7 +66,8 @@ def test_silent_hosts_are_probed_together(hosted, tmp_path):  # noqa: F811
     assert time.monotonic() - began < SILENT, "a second for each"
 
 
-def test_samples_that_wait_for_lost_witnesses_outlast_the_restore(up, tmp_path):
+def test_a_restore_counts_no_sample_without_a_grant_and_logs_their_packets(up, tmp_path):
+    """The replica cannot know whether another has taken the router meanwhile."""
     cluster = up(replicas=2)
     ingress = cluster.replicas[0]
     with exporting(cluster, 1) as sample:
@@ -79,4 +80,7 @@ def test_samples_that_wait_for_lost_witnesses_outlast_the_restore(up, tmp_path):
         cluster.run("backup", tmp_path / "backup")
         start(cluster.witnesses)
         cluster.run("restore", tmp_path / "backup")
-    cluster.await_totals({A: (3000, 2)})
+        assert "leaving out 1 packets" in ingress.log.read_text()
+        eventually(ingress.fresh)
+        sample(B)
+        cluster.await_totals({A: (1500, 1), B: (1500, 1)})
