@@ -1,6 +1,6 @@
 # 20802. After a restore, an ingress drops the packets of an exempt host
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,8 +23,8 @@ A backup that was taken from a replica has no orders at all, so by the code ever
 
 ## Fix
 
-None. An ingress could keep its exemptions over the restart, and merge a restored cell with them.
+A replica hands the orders that it knows to its next run, and merges the register's into them. One that starts afresh does not begin on a backup's orders. [Exemptions at an ingress](../exemptions-at-an-ingress.md) has the design, and the case that is left.
 
 ## Test
 
-`tests/open/cases/operations/restore_polices_exempt_host.py` is expected to fail. With `--actors-down` it needs no luck.
+`test_an_ingress_keeps_its_exemptions_through_a_restore` in `tests/cluster/test_policing.py`, which fails on 0.13.0.

@@ -1,5 +1,6 @@
 """Policing on real interfaces. It asserts no speed and no share: bench/police/measure.py measures those."""
 
+import json
 import signal
 import socket
 from contextlib import ExitStack
@@ -54,10 +55,16 @@ def passes(own_network):
         yield send
 
 
-def test_a_flood_is_policed_at_every_ingress_and_nothing_else_is(passes, up):
+@pytest.fixture
+def cluster(passes, up):
+    """Each of its two replicas takes one of the ports at the first `apply`."""
     cluster = up(replicas=2)
     inputs = "".join(f'\n[[input]]\nreplicas = [{port}]\ninterface = "in{port}"\n' for port in range(2))
     cluster.file.write_text(cluster.file.read_text() + inputs)
+    return cluster
+
+
+def test_a_flood_is_policed_at_every_ingress_and_nothing_else_is(passes, cluster):
     sent = dropped = 0
 
     def apply(more=""):
@@ -88,3 +95,43 @@ def test_a_flood_is_policed_at_every_ingress_and_nothing_else_is(passes, up):
 
     cluster.run("unban", VICTIM)
     eventually(lambda: not flood(0) and "is not policed, because" in str(cluster.replicas[0].get("/v1/status")))
+
+
+ONE_ACTOR = '[actions]\nactors = [1]\njson_lines = "actions.jsonl"\n'
+
+
+def is_spared(passes, cluster):
+    """Whether the first ingress knows the victim to be exempt, and passes its flood while it polices another."""
+    is_whole = passes(0, VICTIM, BURST) == BURST
+    return (
+        passes(0, NEIGHBOUR, BURST) < BURST and is_whole and "is exempt" in str(cluster.replicas[0].get("/v1/status"))
+    )
+
+
+def test_policing_begins_and_an_unban_ends_it_with_no_witness(passes, cluster):
+    rules = cluster.dir / "rules.toml"
+    rules.write_text(RULES.replace('response = "police"', "") + ONE_ACTOR)
+    cluster.run("apply")
+    eventually(lambda: cluster.replicas[1].get("/v1/bans")["fresh"])
+    for witness in cluster.witnesses:
+        witness.stop()
+    rules.write_text(RULES + ONE_ACTOR)
+    cluster.run("apply", "--without-witnesses")
+    eventually(lambda: passes(0, VICTIM, BURST) < BURST)
+
+    cluster.replicas[1].call("/v1/unban", json.dumps({"prefix": VICTIM}))
+    eventually(is_spared, passes, cluster)
+
+
+def test_an_ingress_keeps_its_exemptions_through_a_restore(passes, cluster, tmp_path):
+    (cluster.dir / "rules.toml").write_text(RULES + ONE_ACTOR)
+    cluster.run("apply")
+    ingress, actor = cluster.replicas
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("unban", VICTIM, "--for", "1h")
+    eventually(is_spared, passes, cluster)
+    actor.stop()
+    before = ingress.get("/v1/status")["history"]["generation"]
+    cluster.run("restore", tmp_path / "backup")
+    eventually(lambda: ingress.get("/v1/status").get("history", {}).get("generation", 0) > before)
+    eventually(is_spared, passes, cluster)

@@ -69,6 +69,8 @@ class Actions {
   [[nodiscard]] std::shared_ptr<const std::vector<Ban>> bans() const;
   /// As bans(), but it first asks the witnesses, which may take over a second.
   [[nodiscard]] std::optional<BanList> list() const;
+  /// The answer to a call of kOrdersPath.
+  [[nodiscard]] std::string tell_orders(std::string_view known) const;
   /// The last end among the exemptions that overlap the prefix, which may be long ago.
   [[nodiscard]] Time exemption_end(const Prefix& prefix) const;
   /// False while it hears neither most of the actors nor the witnesses.

@@ -33,6 +33,7 @@ class Actions::Actor {
   std::optional<BanList> list();
   std::optional<std::string> exchange(Message message);
   std::shared_ptr<const std::vector<Ban>> bans();
+  std::string tell_orders(std::string_view known);
   Time exemption_end(const Prefix& prefix);
   bool is_in_touch();
   [[nodiscard]] const Report& report() const { return report_; }

@@ -304,6 +304,9 @@ void add_actor_routes(HttpRoutes& routes, const std::function<Actor()>& actor) {
   add("unban", Method::kPost,
       [](const Actor& at, const Request& request) { return carry_out(at, command_in(request, false)); });
   add("board", Method::kPost, exchange);
+  add("orders", Method::kPost, [](const Actor& at, const Request& request) {
+    return HttpResponse{http_status::kOk, at.actions->tell_orders(request.body), kUnparsedType};
+  });
   add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
   add("samples", Method::kPost,
       [](const Actor& at, const Request& request) { return at.tracker->take_samples(request); });

@@ -60,19 +60,20 @@ std::optional<OrderSet> OrderStore::exchange(OrderSet own, Time now, Duration wa
   return held;
 }
 
-void OrderStore::refresh(std::optional<OrderSet>& known, Time now, Duration wall) {
+bool OrderStore::read(const std::function<void(OrderSet, bool is_restored)>& take) {
   std::optional<Cell> cell = cells_->read(kOrdersCell, cached_, kRegisterLimit / 2);
-  if (!cell || (known && *cell == cached_)) {
-    return;
+  if (!cell || (has_read_ && *cell == cached_)) {
+    return cell.has_value();
   }
-  OrderSet held;
-  if (!cell->value.empty()) {
-    const Bytes orders = stored_in(*cell).orders;
-    held = OrderSet::decode({reinterpret_cast<const char*>(orders.data()), orders.size()});
+  if (cell->value.empty()) {
+    take({}, false);
+  } else {
+    const auto [history, orders] = stored_in(*cell);
+    take(OrderSet::decode({reinterpret_cast<const char*>(orders.data()), orders.size()}), history != cell->history);
   }
-  held.shift(now.time_since_epoch() - wall, Order::Dating::kFromRegister, now + kRegisterLimit);
-  known = std::move(held);
   cached_ = std::move(*cell);
+  has_read_ = true;
+  return true;
 }
 
 }  // namespace tallycast::detector

@@ -1,6 +1,7 @@
 // The copy of the orders that the witnesses' register holds. Only it confirms an order, or makes a list fresh.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -27,12 +28,14 @@ class OrderStore {
   /// Empty if the witnesses did not answer. `wall` is the time since 1970 at `now`. Throws Error if the register is
   /// full, or its copy cannot be read.
   std::optional<OrderSet> exchange(OrderSet own, Time now, Duration wall);
-  /// For a node that only reads: replaces `known` if the witnesses answer, and have another copy. Throws as above.
-  void refresh(std::optional<OrderSet>& known, Time now, Duration wall);
+  /// For a node that only reads. If the witnesses have another copy than at the last call, `take` gets it, with its
+  /// times since 1970, and whether it is still as a backup had it. False if they did not answer. Throws as above.
+  bool read(const std::function<void(OrderSet, bool is_restored)>& take);
 
  private:
   ControlRegister* cells_;
   Cell cached_;
+  bool has_read_ = false;
 };
 
 }  // namespace tallycast::detector

@@ -7,6 +7,9 @@
 #include <condition_variable>
 
 #include "detector/bans/order_store.hpp"
+#include "detector/bans/stored.hpp"
+#include "detector/bans/told_orders.hpp"
+#include "detector/http/unparsed_answer.hpp"
 #include "protocol/base/node_lists.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/config/host_port.hpp"
@@ -39,9 +42,10 @@ std::set<Prefix> addresses_of(const Cluster& cluster) {
 
 }  // namespace
 
-Policing::Policing(Replica& replica, Inputs& inputs)
+Policing::Policing(Replica& replica, Inputs& inputs, HttpPeers peers)
     : replica_(&replica),
       inputs_(&inputs),
+      peers_(std::move(peers)),
       readings_(kMostReadingsWaiting),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {}
 
@@ -50,9 +54,16 @@ void Policing::use(std::shared_ptr<const Configuration> configuration, std::shar
   if (!has_begun_ && !rules->rules().polices()) {
     return;
   }
+  std::unique_lock of_orders(orders_mutex_);
+  actors_.clear();
+  for (const std::uint16_t id : configuration->rules.actions.actors_in(cluster)) {
+    actors_.push_back({Role::kReplica, id});
+  }
+  of_orders.unlock();
   if (!has_begun_) {
     tables_ = start_thread([this](const std::stop_token& stop) { renew_tables(stop); }, "tc-police");
-    orders_ = start_thread([this](const std::stop_token& stop) { follow_orders(stop); }, "tc-exemptions");
+    from_witnesses_ = start_thread([this](const std::stop_token& stop) { follow_witnesses(stop); }, "tc-exemptions");
+    from_actors_ = start_thread([this](const std::stop_token& stop) { follow_actors(stop); }, "tc-exemptions");
     has_begun_ = true;
   }
   const std::scoped_lock lock(mutex_);
@@ -94,25 +105,70 @@ void Policing::renew_tables(const std::stop_token& stop) {
   inputs_->drop({});
 }
 
-void Policing::follow_orders(const std::stop_token& stop) {
-  OrderStore store(register_of(*replica_, 0));
-  std::optional<OrderSet> orders;
+void Policing::follow_orders(const std::stop_token& stop, std::string& trouble, absl::FunctionRef<bool()> read) {
   std::condition_variable_any never;
   while (!stop.stop_requested()) {
-    std::string trouble;
+    std::string cause;
+    bool has_answered = true;
     try {
-      store.refresh(orders, Clock::now(), std::chrono::system_clock::now().time_since_epoch());
+      has_answered = read();
     } catch (const Error& error) {
-      trouble = error.what();
+      cause = error.what();
     }
-    std::set<Prefix> exempt = orders ? orders->exempt_at(Clock::now()) : std::set<Prefix>();
-    std::unique_lock lock(mutex_);
-    trouble_ = trouble;
-    if (orders) {
-      book_.set_exempt(std::move(exempt));
+    std::unique_lock lock(orders_mutex_);
+    trouble = cause;
+    if (std::optional<std::set<Prefix>> exempt = orders_.exempt_at(Clock::now())) {
+      const std::scoped_lock of_book(mutex_);
+      book_.set_exempt(*std::move(exempt));
     }
-    never.wait_for(lock, stop, orders ? kOrdersReadEvery : kOrdersReadEvery / 10, [] { return false; });
+    never.wait_for(lock, stop, has_answered ? kOrdersReadEvery : kOrdersReadEvery / 4, [] { return false; });
   }
+}
+
+void Policing::follow_witnesses(const std::stop_token& stop) {
+  OrderStore store(register_of(*replica_, 0));
+  follow_orders(stop, trouble_of_witnesses_, [&] {
+    return store.read([this](OrderSet copy, bool is_restored) {
+      const std::scoped_lock lock(orders_mutex_);
+      orders_.take_stored(std::move(copy), !is_restored, Clock::now());
+    });
+  });
+}
+
+// An order reaches the other actors at once, so it is enough to ask one in each turn.
+void Policing::follow_actors(const std::stop_token& stop) {
+  std::map<std::uint16_t, std::uint64_t> editions;
+  std::size_t turn = peers_.self.id;
+  follow_orders(stop, trouble_of_actors_, [&] {
+    std::unique_lock lock(orders_mutex_);
+    std::vector<NodeName> actors = actors_;
+    lock.unlock();
+    actors = peers_.heard(std::move(actors));
+    if (actors.empty()) {
+      return true;
+    }
+    const NodeName actor = actors[turn++ % actors.size()];
+    const HttpAnswer answer =
+        peers_.ask(actor, {.path = kOrdersPath, .method = Method::kPost, .body = std::to_string(editions[actor.id])});
+    if (const std::string text = answer.body.value(kUnparsedField, ""); answer.ok() && !text.empty()) {
+      const auto told = decode_stored<ToldOrders>(text, "an actor's orders");
+      OrderSet copy = OrderSet::decode({reinterpret_cast<const char*>(told.orders.data()), told.orders.size()});
+      editions[actor.id] = told.edition;
+      lock.lock();
+      orders_.take_told(std::move(copy), told.is_current, answer.midway - Time(Duration(told.sent_ns)), Clock::now());
+    }
+    return answer.ok();
+  });
+}
+
+KnownOrders Policing::orders() const {
+  const std::scoped_lock lock(orders_mutex_);
+  return orders_;
+}
+
+void Policing::inherit(const KnownOrders& orders) {
+  const std::scoped_lock lock(orders_mutex_);
+  orders_ = orders;
 }
 
 void Policing::poll() {
@@ -128,12 +184,15 @@ std::optional<PoliceReport> Policing::report() const {
   if (!has_begun_) {
     return std::nullopt;
   }
+  std::unique_lock of_orders(orders_mutex_);
+  const std::string trouble = trouble_of_witnesses_.empty() ? trouble_of_actors_ : trouble_of_witnesses_;
+  of_orders.unlock();
   const std::scoped_lock lock(mutex_);
   PoliceReport report = book_.report(Clock::now());
-  if (!trouble_.empty() || !book_.has_exempt()) {
+  if (!trouble.empty() || !book_.has_exempt()) {
     report.problems.push_back(fmt::format("{}, because the exemptions cannot be read: {}.",
                                           book_.has_exempt() ? "Policing goes by old orders" : "Nothing is policed yet",
-                                          trouble_.empty() ? "the witnesses have not answered" : trouble_));
+                                          trouble.empty() ? "no witness or actor has given the latest" : trouble));
   }
   return report;
 }

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "detector/drops/drop_book.hpp"
+#include "detector/drops/known_orders.hpp"
+#include "detector/http/peers.hpp"
 #include "detector/intake/inputs.hpp"
 #include "protocol/base/handoff.hpp"
 #include "protocol/control/register.hpp"
@@ -13,12 +15,12 @@
 
 namespace tallycast::detector {
 
-/// It has no threads until some rule has policed. One then gives the interfaces their tables, and one reads the
-/// exemptions.
+/// It has no threads until some rule has policed. One then gives the interfaces their tables, and two read the
+/// exemptions, from the witnesses and from the actors.
 class Policing {
  public:
-  /// Both must outlive it.
-  Policing(Replica& replica, Inputs& inputs);
+  /// The first two must outlive it.
+  Policing(Replica& replica, Inputs& inputs, HttpPeers peers);
 
   /// For one thread at a time. `rules` are those of the configuration.
   void use(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const RuleTable> rules,
@@ -30,12 +32,20 @@ class Policing {
   /// Empty until some rule has policed.
   [[nodiscard]] std::optional<PoliceReport> report() const;
 
+  /// For the replica's next run in this process, which a restore may give older orders.
+  [[nodiscard]] KnownOrders orders() const;
+  void inherit(const KnownOrders& orders);
+
  private:
   void renew_tables(const std::stop_token& stop);
-  void follow_orders(const std::stop_token& stop);
+  /// Calls `read` again and again. That says whether its source has answered, and may throw Error.
+  void follow_orders(const std::stop_token& stop, std::string& trouble, absl::FunctionRef<bool()> read);
+  void follow_witnesses(const std::stop_token& stop);
+  void follow_actors(const std::stop_token& stop);
 
   Replica* replica_;
   Inputs* inputs_;
+  HttpPeers peers_;
   std::atomic<bool> has_begun_ = false;
   /// When a meter's list last came.
   std::atomic<Time> heard_ = Time::min();
@@ -43,11 +53,18 @@ class Policing {
   Descriptor waker_;
   Time next_count_;
   mutable std::mutex mutex_;
-  /// These two are under the lock. The second says why the orders cannot be read.
+  /// It is under that lock.
   DropBook book_;
-  std::string trouble_;
+  /// Where both locks are held, this one is taken first. The next four are under it.
+  mutable std::mutex orders_mutex_;
+  KnownOrders orders_;
+  std::vector<NodeName> actors_;
+  /// Why a copy of the orders cannot be read.
+  std::string trouble_of_witnesses_;
+  std::string trouble_of_actors_;
   std::jthread tables_;
-  std::jthread orders_;
+  std::jthread from_witnesses_;
+  std::jthread from_actors_;
 };
 
 }  // namespace tallycast::detector

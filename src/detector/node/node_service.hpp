@@ -6,6 +6,7 @@
 #include "detector/config/configuration.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/config/settings.hpp"
+#include "detector/drops/known_orders.hpp"
 #include "detector/http/http.hpp"
 #include "detector/reports/node_report.hpp"
 #include "runtime/os/test_hooks.hpp"
@@ -22,6 +23,8 @@ struct UnsavedCounts {
   std::shared_ptr<const PrefixTable> table;
   /// By shard.
   std::vector<std::vector<Buffer>> updates;
+  /// Its exemptions hold even if a restore has taken them from the witnesses.
+  KnownOrders orders;
 };
 
 /// What differs between roles. A constructor reads and checks the node's files, and sends nothing.

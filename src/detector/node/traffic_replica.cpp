@@ -323,7 +323,8 @@ UnsavedCounts TrafficReplica::abandon() {
   // It may move the counts to other keys.
   prefixes_.stop();
   const std::scoped_lock alone(changing_);
-  UnsavedCounts unsaved{.table = detection_.configuration()->table, .updates = inner(replica_).unsaved()};
+  UnsavedCounts unsaved{
+      .table = detection_.configuration()->table, .updates = inner(replica_).unsaved(), .orders = policing_.orders()};
   inner(replica_).revise_held(traffic_.index(), [&](const Entry& held) { return unsaved.held.emplace_back(held); });
   return unsaved;
 }
@@ -339,6 +340,7 @@ void TrafficReplica::inherit(const UnsavedCounts& unsaved) {
   }
   inner(replica_).hold(traffic_.index(), held);
   inner(replica_).inherit(unsaved.updates);
+  policing_.inherit(unsaved.orders);
 }
 
 bool TrafficReplica::stop(Duration limit) {

@@ -74,7 +74,7 @@ class TrafficReplica final : public NodeService {
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
-  Policing policing_{replica_, inputs_};
+  Policing policing_{replica_, inputs_, peers()};
   ExporterOwners owners_;
   PrefixMap prefixes_;
   Detection detection_;
