@@ -44,6 +44,8 @@ So the wider limit sees its rate less what the narrower ones drop. At 100 times 
 the narrower excess counts at its recent highest, and a quarter more; a wider subject's rise must be read twice; and what the narrower ones let through is a floor, which keeps a carpet's sum exact.
 Counting only what the narrower limit passes would be exact, but needs a second stream of signals, and fails in the same way during the first 25 ms.
 
+Two of these rules, and the one for new rules below, [have since been replaced](wider-limits.md).
+
 **Spared addresses.** Leaving an exempt address out of a prefix's drops would let its flood through, and drop its neighbours in its place. So such a prefix is not policed. Allowed addresses need no such rule, since they are in no rate.
 
 **New rules.** Renaming a group changes the ids of its limits for hosts, and nodes take up rules at different moments. The host's readings then stop while the prefix's go on, and the prefix would be charged with the host's flood. So an excess counts for 2 s after its last reading.

@@ -310,6 +310,10 @@ struct PresentRate {
   /// These two are as in RatePeak.
   std::uint32_t name = 0;
   RateTarget target;
+  /// It is of the traffic in so long a time before PresentRates::at.
+  Duration span{};
+  /// Some ingress counts by other limits, so it may be far too low.
+  bool is_partial = false;
 };
 
 struct PresentRates {

@@ -20,4 +20,4 @@ Subjects with the fewest parts now come first, so sums take only what single flo
 
 ## Test
 
-`DropBookTest.ASumOfManyPartsComesAfterALaterSingleFlood`, which was written after the fix. The finder's script failed before it.
+`DropBookTest.ASumOfManyPartsComesAfterALaterSingleFlood`, which was written after the fix. The finder's script failed before it. `tests/open/cases/policing/large_sums_fill_the_table.py` shows the sums that still pass, and is expected to fail.

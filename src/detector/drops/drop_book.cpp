@@ -32,40 +32,57 @@ std::vector<std::string> why_not_held(const DropPlan& plan, const Shares::Share*
       plan.terms ? "held to it, beside a far larger flood inside it" : "policed, because " + plan.refusal)};
 }
 
+/// Whether the flood of a subject that is no longer policed may be that of another, which the meters have yet to read.
+bool has_heir(const PresentRate& present, const Configuration& before, const Configuration& now) {
+  if (present.target) {
+    const auto is_heir = [&](const TargetPolicy* limit) {
+      return limit->rule.polices &&
+             (limit->id == present.target.limit || before.rules.policy.targets.find(limit->id) == nullptr);
+    };
+    return std::ranges::any_of(now.rules.policy.targets.applying_to(prefix_of(present.target)), is_heir);
+  }
+  return !key_of(present.subject) && std::ranges::any_of(now.compiled.sums, [&](const GroupRule& sum) {
+    return sum.rule.polices && before.rules.policy.groups.named(sum.rule.name) == nullptr;
+  });
+}
+
 }  // namespace
 
 void DropBook::set_rules(std::shared_ptr<const Configuration> configuration, std::shared_ptr<const RuleTable> rules,
                          std::set<Prefix> nodes) {
   nodes_ = std::move(nodes);
-  configuration_ = std::move(configuration);
+  configuration_.swap(configuration);
   rules_ = std::move(rules);
-  restate();
+  restate(configuration.get());
 }
 
 void DropBook::set_exempt(std::set<Prefix> exempt) {
   if (exempt_ != exempt) {
     exempt_ = std::move(exempt);
-    restate();
+    restate(configuration_.get());
   }
 }
 
 void DropBook::make_plan(Case& one) const {
-  const bool is_ready = exempt_ && configuration_ && configuration_->table->is_confirmed();
+  const bool is_ready = exempt_ && configuration_;
   one.plan = is_ready ? DropPlanner{&configuration_->rules.policy, configuration_->table.get(), rules_.get(), &*exempt_,
                                     &nodes_}
                             .plan(one.subject)
                       : std::nullopt;
 }
 
-void DropBook::restate() {
+void DropBook::restate(const Configuration* before) {
   // The others are planned again if their floods return.
   absl::erase_if(cases_, [](const auto& one) { return one.second.policed == Time::min() && !one.second.plan; });
   for (auto& [subject, one] : cases_) {
     make_plan(one);
   }
-  shares_.restate([this](const PresentRate& present) {
+  const auto terms_of = [this](const PresentRate& present) {
     const auto found = cases_.find(WholeSubject::of(present));
     return found != cases_.end() && found->second.plan ? found->second.plan->terms : std::nullopt;
+  };
+  shares_.restate(terms_of, [&](const PresentRate& present) {
+    return before != configuration_.get() && has_heir(present, *before, *configuration_);
   });
 }
 

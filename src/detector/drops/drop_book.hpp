@@ -48,7 +48,8 @@ class DropBook {
     std::array<Counts, 2> dropped{};
   };
 
-  void restate();
+  /// `before` has the rules that the plans were made by.
+  void restate(const Configuration* before);
   void make_plan(Case& one) const;
   void add_rules(const Case& one, double pass, bool is_capped, DropTable& table) const;
 

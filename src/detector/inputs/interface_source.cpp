@@ -1,4 +1,5 @@
 // Frames from a live interface.
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
@@ -21,6 +22,11 @@
 
 namespace tallycast::detector {
 namespace {
+
+/// Limits on kinds make each frame dear, and a reader that falls behind has no present rates to police by. So when a
+/// pass has had this many frames that one rule drops, those limits count only one in so many of the rest.
+constexpr std::uint64_t kPolicedInFull = 4096;
+constexpr std::uint8_t kPolicedThinning = 16;
 
 constexpr Duration kDropsInterval = std::chrono::milliseconds(100);
 /// Long enough for the node's monitor to record it.
@@ -199,6 +205,9 @@ class InterfaceSource final : public Source {
     }
     if (frame.rule) {
       drops_[*frame.rule] += packet.counts(frame.picked_from);
+      if (const std::uint64_t nth = ++policed_in_pass_[*frame.rule]; nth > kPolicedInFull && frame.picked_from == 1) {
+        packet.weight_in_targets = absl::HashOf(nth) % kPolicedThinning == 0 ? kPolicedThinning : 0;
+      }
     }
     if (frame.picked_from == 1) {
       tally.date(dating);
@@ -219,6 +228,7 @@ class InterfaceSource final : public Source {
     Stamps stamps;
     Tap& tap = capture_.tap();
     tap.begin_pass();
+    policed_in_pass_.clear();
     Duration checked_until = check_stack();
     const Duration begin = begin_;
     const Duration end = end_;
@@ -341,6 +351,8 @@ class InterfaceSource final : public Source {
   TappedPort port_;
   ChosenTap capture_;
   absl::flat_hash_map<std::uint32_t, Counts> drops_;
+  /// Frames, by their rule.
+  absl::flat_hash_map<std::uint32_t, std::uint64_t> policed_in_pass_;
   std::atomic<std::size_t> rules_left_out_ = 0;
   LinkWatch watch_;
   PortDrops port_drops_;

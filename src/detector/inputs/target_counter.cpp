@@ -59,6 +59,10 @@ TargetCounter::TargetCounter(const std::map<Prefix, std::vector<Counted>>& limit
 
 void TargetCounter::count(const Address& destination, Key key, const Noted& packet, Counts counts,
                           Period passed) const {
+  if (packet.weight == 0) [[unlikely]] {
+    return;
+  }
+  counts = {counts.bytes * packet.weight, counts.packets * packet.weight};
   const std::size_t next = std::ranges::upper_bound(starts_, destination) - starts_.begin();
   // Each change of the mark takes room in the queue, and meters allow for usual sizes anyway.
   const bool is_large = packet.sampling > 1 && counts.bytes > kUsualMtu * counts.packets;

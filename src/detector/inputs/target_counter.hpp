@@ -44,14 +44,18 @@ class TargetCounter {
     std::uint32_t claimed_bytes = 0;
     std::uint32_t sampling = 1;
     bool proves = true;
+    /// As Packet::weight_in_targets.
+    std::uint8_t weight = 1;
   };
 
   /// An address has the limits of the longest of these prefixes that holds it. The adder must outlive it.
   TargetCounter(const std::map<Prefix, std::vector<Counted>>& limits, const PrefixTable& table, TargetAdder& adder);
 
   [[nodiscard]] Noted note(const Packet& packet, std::uint32_t sampling, bool proves) const {
-    return {has_kinds_ ? MatchedFields::of(packet) : MatchedFields{}, packet.claimed_bytes, sampling,
-            proves && !packet.is_hearsay};
+    // Without kinds it is cheap to count every packet.
+    const std::uint8_t weight = has_kinds_ ? packet.weight_in_targets : 1;
+    return {has_kinds_ ? MatchedFields::of(packet) : MatchedFields{}, packet.claimed_bytes, sampling * weight,
+            proves && !packet.is_hearsay, weight};
   }
   /// For traffic that is in the rate of this key. The tick has it after the next flush().
   void count(const Address& destination, Key key, const Noted& packet, Counts counts, Period passed) const;

@@ -65,6 +65,8 @@ struct Packet {
   std::uint32_t claimed_bytes = 0;
   /// It was inside a tunnel that anybody could have sent, so no ban rests on it at all.
   bool is_hearsay = false;
+  /// Under the limits for hosts and kinds it may stand for so many packets, or for none.
+  std::uint8_t weight_in_targets = 1;
   /// A flow's record is one packet of the mean size, and these others.
   Counts rest_of_flow;
 

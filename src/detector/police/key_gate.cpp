@@ -24,7 +24,7 @@ void KeyGate::take(const RateReport& report, const RuleTable& rules, Time now) {
   }
   const auto find = [&](const PresentRate& one) { return terms_of(one, rules); };
   if (const std::pair current(rules.general(), rules.plan().digest()); std::exchange(rules_, current) != current) {
-    shares_.restate(find);
+    shares_.restate(find, [](const PresentRate&) { return false; });
   }
   if (now >= next_expiry_) {
     next_expiry_ = now + kReadingLasts;

@@ -36,7 +36,10 @@ std::optional<Shares::Terms> terms_of(const PresentRate& present, const RuleTabl
     return Shares::Terms{rule.limit, sums_around(*key, rules)};
   }
   const GroupRule& sum = rules.rules().sums.at(rules.plan().group_of(present.subject).value_or(0));
-  return Shares::Terms{rule.limit, sums_with(sum.keys, &sum, rules), true};
+  return Shares::Terms{.limit = rule.limit,
+                       .wider = sums_with(sum.keys, &sum, rules),
+                       .may_be_wider = true,
+                       .family = raw(present.subject)};
 }
 
 }  // namespace tallycast::detector

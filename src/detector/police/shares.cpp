@@ -12,12 +12,11 @@ using namespace std::chrono_literals;
 constexpr Duration kSameBins = kRateBin / 2;
 /// A reading is a lower bound, so the highest meter counts, unless it has missed its turn.
 constexpr Duration kMeterOverdue = 22ms;
-/// Two subjects' readings may be of different moments, or of pulses that one has yet to show. So the narrower one's
-/// excess is taken at its highest in the last one or two of these times, and with a margin for what is no news to a
-/// meter.
-constexpr Duration kExcessKept = 250ms;
-/// The same excess counts for this long after its readings have stopped, as they do while nodes take up new rules.
+/// No reading is of a longer time.
+constexpr Duration kLongestSpan = 650ms;
+/// An excess stands for this long if no whole reading follows, as while nodes take up new rules.
 constexpr Duration kExcessOutlasts = 2s;
+/// Readings are rounded, and a small change is no news to a meter.
 constexpr double kExcessMargin = 1.25;
 constexpr double kLooselyHeld = 2;
 /// While less than this share of the traffic is excess, only a part of that is dropped, and up to 1.1 times the limit
@@ -46,15 +45,18 @@ void Shares::note_lag(Time at, Duration lag) {
   }
 }
 
-void Shares::renew(Reading& reading, Time at, const Rate& rate) const {
+void Shares::renew(Reading& reading, Time at, const PresentRate& present) const {
+  const Rate& rate = present.rate;
   const Rate least = lowest(reading.least, rate);
+  const Duration span_before = reading.span;
   if (at >= reading.at + kReadingLasts) {
-    reading = {reading.meter, at, rate};
+    reading = {reading.meter, at, rate, present.span};
   } else if (unread_since_.empty() || unread_since_.begin()->first > reading.since - kSameBins) {
-    reading = {reading.meter, at, rate, least};
+    reading = {reading.meter, at, rate, present.span, least};
   } else {
-    reading = {reading.meter, at, rate, lowest(reading.confirmed, rate), least, reading.since};
+    reading = {reading.meter, at, rate, present.span, lowest(reading.confirmed, rate), least, reading.since};
   }
+  reading.span_before = span_before;
 }
 
 const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms terms_of) {
@@ -77,86 +79,161 @@ const Shares::Share* Shares::take(std::uint16_t meter, Time at, const PresentRat
   }
   const auto last = std::ranges::find(entry.readings, meter, &Reading::meter);
   if (last == entry.readings.end()) {
-    entry.readings.push_back({meter, at, present.rate});
+    entry.readings.push_back({meter, at, present.rate, present.span});
   } else if (at > last->at + kSameBins) {
-    renew(*last, at, present.rate);
+    renew(*last, at, present);
   }
-  judge(entry);
+  judge(entry, present.is_partial);
   return &entry.share;
 }
 
-void Shares::judge(Entry& entry) {
-  const Time at = std::ranges::max(entry.readings, {}, &Reading::at).at;
+void Shares::judge(Entry& entry, bool is_partial) {
+  const Reading& latest = *std::ranges::max_element(entry.readings, {}, &Reading::at);
+  const Time at = latest.at;
+  Time from = unread_since_.empty() ? at : unread_since_.begin()->first;
   Rate offered;
   Rate confirmed;
+  entry.least = latest.confirmed;
   for (const Reading& reading : entry.readings) {
     if (reading.at >= at - kMeterOverdue) {
       offered = highest(offered, reading.rate);
       confirmed = highest(confirmed, reading.confirmed);
+      entry.least = lowest(entry.least, reading.confirmed);
+      from = std::min(from, reading.at - std::max(reading.span, reading.span_before));
     }
   }
-  Share& share = entry.share;
-  const Rate left = remainder(entry, offered, kExcessMargin, at);
-  const double pass = pass_of(left, entry.terms.limit);
-  entry.passed = pass < 1 ? left * pass : Rate{};
-  if (at >= entry.excess_since + kExcessKept) {
-    entry.excess = {Rate{}, entry.excess[0]};
-    entry.excess_since = at;
+  const Inside within = inside(entry, from, at);
+  const auto left_of = [&](const Rate& rate, double margin) {
+    return highest(sum_of(rate, within.excess * -margin), lowest(within.passed, rate));
+  };
+  entry.left = left_of(offered, kExcessMargin);
+  entry.pass = pass_of(entry.left, entry.terms.limit);
+
+  const Excess excess{entry.left * (1 - entry.pass), offered, at + kExcessOutlasts};
+  for (Excess& earlier : entry.excesses) {
+    earlier.until = is_partial ? earlier.until : std::min(earlier.until, at);
   }
-  entry.excess[0] = highest(entry.excess[0], left * (1 - pass));
-  entry.last_excess = pass < 1 ? at : entry.last_excess;
-  entry.excess_until = entry.last_excess + (pass < 1 ? kExcessOutlasts : kExcessKept);
+  std::erase_if(entry.excesses, [&](const Excess& earlier) {
+    return earlier.until < at - kLongestSpan || highest(earlier.rate, excess.rate) == excess.rate;
+  });
+  if (entry.pass < 1) {
+    entry.excesses.push_back(excess);
+  }
+
+  Share& share = entry.share;
   share.offered.rate = offered;
   share.limit = entry.terms.limit;
   // The narrower ones' readings of the same bins may be on their way, or yet to be made. So a rise must be confirmed.
-  share.pass = entry.terms.may_be_wider ? pass_of(remainder(entry, confirmed, kExcessMargin, at), share.limit) : pass;
-  share.is_loose = share_of(remainder(entry, confirmed, 1, at), share.limit) * share.pass > kLooselyHeld;
+  share.pass = entry.terms.may_be_wider ? pass_of(left_of(confirmed, kExcessMargin), share.limit) : entry.pass;
+  share.is_loose = share_of(left_of(confirmed, 1), share.limit) * share.pass > kLooselyHeld;
   share.until = at + kReadingLasts;
 }
 
-Rate Shares::remainder(const Entry& outer, const Rate& offered, double margin, Time at) const {
+Shares::Inside Shares::inside(const Entry& outer, Time from, Time at) const {
   const auto subject = WholeSubject::of(outer.share.offered);
   const auto narrower = narrower_.find(subject);
   if (narrower == narrower_.end()) {
-    return offered;
+    return {};
   }
   Rate excess;
-  Rate passed;
-  for (const WholeSubject& inside : narrower->second) {
-    const Entry& entry = entries_.at(inside);
-    if (entry.excess_until <= at || (entry.terms.is_dry && !outer.terms.is_dry)) {
+  std::vector<const Entry*> dropping;
+  // By home, the floods that should be counted there, and that home's limit.
+  absl::flat_hash_map<WholeSubject, std::pair<Excess, Rate>> apart;
+  for (const WholeSubject& one : narrower->second) {
+    const Entry& entry = entries_.at(one);
+    if (entry.terms.is_dry && !outer.terms.is_dry) {
       continue;
     }
-    excess = sum_of(excess, highest(entry.excess[0], entry.excess[1]));
-    const auto next = std::ranges::find_if(entry.terms.wider, [&](const WholeSubject& wider) {
-      const auto found = entries_.find(wider);
-      return wider == subject || (found != entries_.end() && found->second.passed != Rate{});
-    });
-    // What it lets through is sure to be left, unless another limit lies between.
-    passed = entry.share.until > at && *next == subject ? sum_of(passed, entry.passed) : passed;
+    Excess most;
+    for (const Excess& past : entry.excesses) {
+      // The reading that ended it was of two bins or more. The later of those counts only as a spare.
+      if (past.until > from + kRateBin + kSameBins) {
+        most = {highest(most.rate, past.rate), highest(most.offered, past.offered)};
+      }
+    }
+    if (std::ranges::count(entry.terms.wider, subject) == 0) {
+      auto& [floods, limit] = apart[entry.terms.home];
+      floods.rate = sum_of(floods.rate, most.rate);
+      // A target's limits may count the same packets.
+      floods.offered = highest(floods.offered, most.offered);
+      limit = entry.terms.home_limit;
+      continue;
+    }
+    excess = sum_of(excess, most.rate);
+    if (entry.pass < 1 && entry.share.until > at) {
+      dropping.push_back(&entry);
+    }
   }
-  return highest(sum_of(offered, excess * -margin), lowest(passed, offered));
+  // A flood that is larger than all of its home's traffic is being counted around that home.
+  for (const auto& [home, of_home] : apart) {
+    const auto& [floods, limit] = of_home;
+    const auto found = entries_.find(home);
+    const double has = found != entries_.end() ? share_of(found->second.least, limit) : 0;
+    excess =
+        share_of(floods.offered, limit) > kExcessMargin * std::max(has, 1.0) ? sum_of(excess, floods.rate) : excess;
+  }
+  return {excess, surely_passed(subject, dropping)};
+}
+
+// Only the subjects of one family can be added up, and any other's drops may fall on their packets too.
+Rate Shares::surely_passed(const WholeSubject& outer, std::span<const Entry* const> dropping) const {
+  struct Family {
+    /// Those with no limit that drops between them and the outer one.
+    std::vector<const Entry*> members;
+    /// The lowest share of them and of those inside them.
+    double least = 1;
+  };
+  std::map<std::uint64_t, Family> families;
+  for (const Entry* const entry : dropping) {
+    const Entry* widest = entry;
+    double pass = entry->pass;
+    for (auto wider = entry->terms.wider.begin(); *wider != outer; ++wider) {
+      if (const auto found = entries_.find(*wider); found != entries_.end() && found->second.pass < 1) {
+        widest = &found->second;
+        pass *= widest->pass;
+      }
+    }
+    Family& family = families[widest->terms.family];
+    family.least = std::min(family.least, pass);
+    if (widest == entry) {
+      family.members.push_back(entry);
+    }
+  }
+  Rate most;
+  for (const auto& [number, family] : families) {
+    double of_others = 1;
+    for (const auto& [other, its] : families) {
+      of_others = other != number ? std::min(of_others, its.least) : of_others;
+    }
+    Rate passed;
+    for (const Entry* const member : family.members) {
+      passed = sum_of(passed, member->left * std::min(member->pass, of_others));
+    }
+    most = highest(most, passed);
+  }
+  return most;
 }
 
 void Shares::link(const WholeSubject& subject, const Terms& terms, bool is_linked) {
-  for (const WholeSubject& wider : terms.wider) {
-    auto& inside = narrower_[wider];
-    if (is_linked) {
-      inside.insert(subject);
-    } else if (inside.erase(subject); inside.empty()) {
-      narrower_.erase(wider);
+  for (const auto* const outers : {&terms.wider, &terms.around}) {
+    for (const WholeSubject& outer : *outers) {
+      auto& inner = narrower_[outer];
+      if (is_linked) {
+        inner.insert(subject);
+      } else if (inner.erase(subject); inner.empty()) {
+        narrower_.erase(outer);
+      }
     }
   }
 }
 
-void Shares::restate(FindTerms terms_of) {
+void Shares::restate(FindTerms terms_of, absl::FunctionRef<bool(const PresentRate&)> has_heir) {
   narrower_.clear();
   for (auto& [subject, entry] : entries_) {
     const std::optional<Terms> terms = terms_of(entry.share.offered);
-    entry.is_retired = !terms;
-    if (entry.is_retired) {
-      entry.share.pass = 1;
-      entry.passed = {};
+    if (!std::exchange(entry.is_retired, !terms) && !terms) {
+      entry.share.pass = entry.pass = 1;
+      entry.excesses.resize(has_heir(entry.share.offered) ? entry.excesses.size() : 0);
     }
     link(subject, entry.terms = terms.value_or(entry.terms), true);
   }
@@ -165,7 +242,7 @@ void Shares::restate(FindTerms terms_of) {
 void Shares::expire(Time now) {
   absl::erase_if(entries_, [&](const auto& one) {
     const Entry& entry = one.second;
-    if (now < std::max(entry.share.until, entry.excess_until)) {
+    if (now < entry.share.until || (!entry.excesses.empty() && now < entry.excesses.back().until + kLongestSpan)) {
       return false;
     }
     link(one.first, entry.terms, false);

@@ -6,9 +6,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/fast/signal/target.hpp"
@@ -34,6 +34,13 @@ class Shares {
     bool may_be_wider = false;
     /// Its packets are only counted, so it changes nothing for the subjects whose packets are dropped.
     bool is_dry = false;
+    /// Subjects with the same number share no packet.
+    std::uint64_t family = 0;
+    /// For a target: the tracked prefix that holds it and that one's limit, if it is policed. An ingress that has other
+    /// prefixes counts the target's packets for the subjects `around` that.
+    WholeSubject home;
+    Rate home_limit;
+    std::vector<WholeSubject> around;
   };
   /// Empty for a subject that is not to be policed here.
   using FindTerms = absl::FunctionRef<std::optional<Terms>(const PresentRate&)>;
@@ -55,8 +62,9 @@ class Shares {
   /// Takes one of a meter's readings, in any order. Null if the subject is not policed. Otherwise valid until the next
   /// change.
   const Share* take(std::uint16_t meter, Time at, const PresentRate& present, FindTerms terms_of);
-  /// For new rules. A subject's readings outlast a change of its terms.
-  void restate(FindTerms terms_of);
+  /// For new rules. A subject's readings outlast a change of its terms. If it loses those, its excess counts on only
+  /// if it `has_heir`, which is a limit that may now police the same flood.
+  void restate(FindTerms terms_of, absl::FunctionRef<bool(const PresentRate&)> has_heir);
   /// Forgets the subjects whose readings have run out.
   void expire(Time now);
 
@@ -77,37 +85,53 @@ class Shares {
     std::uint16_t meter = 0;
     Time at;
     Rate rate;
+    /// As in PresentRate.
+    Duration span{};
     /// It has had so much throughout a time in which all narrower subjects were read.
     Rate confirmed;
     /// The same for the time that is under way.
     Rate least = rate;
     Time since = at;
+    /// The span of the reading before, which has helped to confirm it.
+    Duration span_before{};
+  };
+  /// What a subject's limit took, until a later reading said otherwise.
+  struct Excess {
+    Rate rate;
+    Rate offered;
+    Time until;
   };
   struct Entry {
     Share share;
     Terms terms;
     /// Each meter's last.
     std::vector<Reading> readings;
-    /// What its limit lets through while it is over.
-    Rate passed;
-    /// The most that its limit has taken since `excess_since`, and in the time before.
-    std::array<Rate, 2> excess{};
-    Time excess_since;
-    /// The last reading that had any, and until when that counts.
-    Time last_excess;
-    Time excess_until;
+    /// By the last of those: what the narrower limits leave, and the share of it that this one lets through.
+    Rate left;
+    double pass = 1;
+    /// The lowest that a meter has just confirmed.
+    Rate least;
+    /// Oldest first, without those that a later one covers.
+    std::vector<Excess> excesses;
     /// The rules no longer police it, and it is kept only for its excess.
     bool is_retired = false;
   };
+  /// What the narrower limits do to a subject's traffic.
+  struct Inside {
+    /// They drop at most this, and let at least this through.
+    Rate excess;
+    Rate passed;
+  };
 
   void link(const WholeSubject& subject, const Terms& terms, bool is_linked);
-  void renew(Reading& reading, Time at, const Rate& rate) const;
-  void judge(Entry& entry);
-  /// What is left of a subject's rate once the narrower limits have dropped their excess.
-  [[nodiscard]] Rate remainder(const Entry& outer, const Rate& offered, double margin, Time at) const;
+  void renew(Reading& reading, Time at, const PresentRate& present) const;
+  void judge(Entry& entry, bool is_partial);
+  /// For a reading of the time between these two.
+  [[nodiscard]] Inside inside(const Entry& outer, Time from, Time at) const;
+  [[nodiscard]] Rate surely_passed(const WholeSubject& outer, std::span<const Entry* const> dropping) const;
 
   absl::flat_hash_map<WholeSubject, Entry> entries_;
-  /// For each subject, those that name it as wider.
+  /// For each subject, those that name it as wider, or as around their prefix.
   absl::flat_hash_map<WholeSubject, absl::flat_hash_set<WholeSubject>> narrower_;
   /// Times since which a meter had not read all of its subjects, each with when it last said so.
   std::map<Time, Time> unread_since_;

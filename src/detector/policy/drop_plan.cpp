@@ -122,7 +122,8 @@ std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner&
   const bool shows_all = rule->is_for_hosts && !policy.targets.has_hosts_inside(prefix);
   Shares::Terms terms{
       .limit = rule->rule.limit,
-      .may_be_wider = shows_all ? std::ranges::any_of(limits, is_narrower) : policy.targets.policing() > 1};
+      .may_be_wider = shows_all ? std::ranges::any_of(limits, is_narrower) : policy.targets.policing() > 1,
+      .family = raw(kLastTarget) + 1 + (std::uint64_t{rule->kind} * 2) + (rule->is_for_hosts ? 1 : 0)};
   std::ranges::sort(limits, {}, order_of);
   for (const TargetPolicy* const other : limits) {
     const Prefix around = policy.targets.target_of(*other, prefix, *tracked);
@@ -135,6 +136,14 @@ std::optional<DropPlan> plan_target(const RateTarget& target, const DropPlanner&
   terms.wider.emplace_back(subject_of(key));
   std::ranges::copy(sums_around(key, *planner.rules), std::back_inserter(terms.wider));
   terms.is_dry = is_dry_run(rule->rule.name, policy);
+  const std::optional<Prefix> outer = tracked_around(*tracked, *planner.table);
+  if (const Rule& of_home = planner.rules->rule(subject_of(key)); outer && of_home.polices) {
+    const Key outer_key = planner.table->find(*outer).value_or(Key{});
+    terms.home = subject_of(key);
+    terms.home_limit = of_home.limit;
+    terms.around = sums_around(outer_key, *planner.rules);
+    terms.around.emplace_back(subject_of(outer_key));
+  }
 
   DropPlan plan{prefix, full_name(rule->rule.name, rule->is_for_hosts, describe(rule->match)), terms};
   std::vector<Prefix> except = tracked_parts(prefix, *planner.table, false);

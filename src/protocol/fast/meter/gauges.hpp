@@ -1,7 +1,7 @@
 // Reads the present rates of the subjects that are policed.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -42,7 +42,7 @@ class Gauges {
 
   /// Gives the key a gauge, if it has none and there is room.
   void open(Key key);
-  [[nodiscard]] bool is_idle() const { return gauges_.empty(); }
+  [[nodiscard]] bool is_idle() const { return keys_.empty(); }
   /// Appends the readings that are due, and states how far it is behind with the others.
   void read(const Turn& turn, absl::FunctionRef<Gauged(Key)> find, PresentRates& out);
 
@@ -59,21 +59,48 @@ class Gauges {
     std::int64_t last_over = 0;
   };
 
+  /// Some of a key's counts have come so many bins after their own were read. That is expected until `until`.
+  struct Lateness {
+    std::int64_t bins = 0;
+    std::int64_t until = 0;
+    /// When `bins` was last set.
+    std::int64_t since = 0;
+
+    void note(std::int64_t late, std::int64_t now);
+  };
+  /// A rate, of so many bins before a turn's end.
+  struct Measure {
+    Rate rate;
+    std::int64_t bins = 0;
+  };
+
+  /// Reads the first gauge of the queue, and puts it at the end of one unless it is closed.
+  void read_next(std::deque<Gauge>& queue, const Turn& turn, absl::FunctionRef<Gauged(Key)> find, PresentRates& out);
+  /// Adds `records_`, evenly over the slice's interval.
+  void spread(const Slice& slice);
+  [[nodiscard]] Measure measure(Key key, const Gauged& gauged, const Turn& turn) const;
   /// Calls `take` with the position and the traffic of each of so many bins before `end`.
   void each_bin(Key key, std::int64_t end, std::int64_t bins, const auto& take) const;
   /// The mean of so many bins before `end`.
   [[nodiscard]] Rate mean(Key key, std::int64_t end, std::int64_t bins) const;
   /// Zero unless it is over the limit.
-  [[nodiscard]] Rate present(Key key, const RateLimit& limit, std::int64_t end) const;
+  [[nodiscard]] Measure present(Key key, const RateLimit& limit, std::int64_t end) const;
   /// The mean of the last two periods of a flood that comes in pulses. Otherwise zero.
-  [[nodiscard]] Rate of_pulses(Key key, const RateLimit& limit, std::int64_t end) const;
+  [[nodiscard]] Measure of_pulses(Key key, const RateLimit& limit, std::int64_t end) const;
 
   unsigned sector_bits_;
   Cells bins_;
   Buffer records_;
-  /// The next to be read comes first.
-  std::deque<Gauge> gauges_;
-  absl::flat_hash_set<Key> keys_;
+  Buffer parts_;
+  /// Of the last turn.
+  std::int64_t end_bin_ = 0;
+  /// Whether a rate has fallen in that turn, and in the one before.
+  bool has_fallen_ = false;
+  bool is_after_fall_ = false;
+  /// The next to be read comes first. Those that have had a large flood do not wait behind the others.
+  std::deque<Gauge> large_;
+  std::deque<Gauge> others_;
+  absl::flat_hash_map<Key, Lateness> keys_;
 };
 
 }  // namespace tallycast::rates

@@ -49,6 +49,7 @@ class TargetMeter::Run final : public rates::Naming {
 
   void receive(const Signal& signal, const SignalArrival& arrival) {
     if (signal.sums_digest != table_->digest()) {
+      last_disagreement_ = arrival.now;
       disagreements_.resize(std::max<std::size_t>(disagreements_.size(), arrival.publisher + 1));
       disagreements_[arrival.publisher].note(kBin, arrival.now);
     }
@@ -184,9 +185,9 @@ class TargetMeter::Run final : public rates::Naming {
     peak.target = loan->target;
   }
 
-  void name(PresentRate& one) const {
+  void name(PresentRate& one, Time now) const {
     if (const LentKeys::Loan* const loan = keys_.find(key_of(one.subject).value_or(Key{}))) {
-      one = {.subject = subject_of(loan->target), .rate = one.rate, .target = loan->target};
+      one = {subject_of(loan->target), one.rate, 0, loan->target, one.span, now < last_disagreement_ + timers::kRound};
     }
   }
 
@@ -201,7 +202,7 @@ class TargetMeter::Run final : public rates::Naming {
       complete(*report_.coverage, now);
     }
     if (report_.present) {
-      std::ranges::for_each(report_.present->rates, [this](PresentRate& one) { name(one); });
+      std::ranges::for_each(report_.present->rates, [&](PresentRate& one) { name(one, now); });
       std::erase_if(report_.present->rates, [](const PresentRate& one) { return !one.target; });
     }
     if (report_.coverage || report_.present || !report_.peaks.empty()) {
@@ -241,6 +242,7 @@ class TargetMeter::Run final : public rates::Naming {
   Time last_refusal_ = kLongAgo;
   /// By ingress: it has had other limits.
   std::vector<rates::Trouble> disagreements_;
+  Time last_disagreement_ = kLongAgo;
   /// Scratch space, kept for the sake of its memory.
   Signal signal_;
   std::vector<Buffer> records_;

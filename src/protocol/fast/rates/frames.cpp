@@ -22,7 +22,7 @@ constexpr std::size_t kMostIngresses = 5;
 constexpr std::size_t kUsualRiseBytes = 11;
 constexpr std::size_t kUsualBriefBytes = 4;
 /// That leaves room for the head, if each has the longest label.
-constexpr std::size_t kPresentInPart = (kMostPartBytes - 64) / (14 + kLongestTargetLabel);
+constexpr std::size_t kPresentInPart = (kMostPartBytes - 64) / (19 + kLongestTargetLabel);
 /// In a key of a survey: its name follows.
 constexpr std::uint32_t kNamed = 1U << 31U;
 
@@ -355,6 +355,8 @@ void head_fields(auto& io, auto& report) {
         io.whole(one.name);
       }
       kRateFields(io, one.rate);
+      io.span(one.span);
+      io.whole(one.is_partial);
     }
   });
 }

@@ -82,6 +82,10 @@ class Policed {
   std::map<Key, Source> sources;
   /// Of each copy of a report.
   double loss = 0;
+  /// From ingress 0 to the meters.
+  Duration distance{};
+  /// For each tick, before it is sent.
+  std::function<void(Tick&)> blur = [](Tick&) {};
   std::size_t readings = 0;
   Duration longest_lag{};
 
@@ -117,8 +121,9 @@ class Policed {
   void end_tick(std::uint16_t ingress) {
     Tick tick = std::exchange(ticks_[ingress], {ingress, now_});
     tick.end = now_;
+    blur(tick);
     for (Rig& meter : meters_) {
-      events_.emplace(now_ + up_to(2ms), [this, &meter, tick]() mutable {
+      events_.emplace(now_ + up_to(2ms) + (ingress == 0 ? distance : 0ms), [this, &meter, tick]() mutable {
         tick.arrival = now_;
         meter.apply(tick);
       });
@@ -231,6 +236,42 @@ TEST_P(Policing, HoldsAFloodInPulsesToItsLimitOnAverage) {
   EXPECT_EQ(world.dropped(kVictim, (9 * period) + pulse + 250ms, (10 * period) + 500ms), 0);
 }
 
+TEST_P(Policing, HoldsPulsesOnTopOfUsualTraffic) {
+  Policed world(GetParam());
+  const Duration period = 1ms * (50 + (world.random() % 30));
+  world.sources[kVictim] = [=](Duration at, std::uint16_t) {
+    return (at % period < 20ms ? 4.8 : 0.8) * kHeldTo / Policed::kIngresses;
+  };
+  world.run(20 * period);
+  EXPECT_NEAR(world.delivered(kVictim, 5 * period, 20 * period), 1, 0.2) << period / 1ms;
+}
+
+TEST_P(Policing, HoldsAFloodAtAFarIngress) {
+  Policed world(GetParam());
+  world.distance = 1ms * (10 + (world.random() % 60));
+  const double times = any_multiple(world.random);
+  world.sources[kVictim] = [=](Duration, std::uint16_t ingress) { return ingress == 0 ? times * kHeldTo : 0; };
+  world.run(600ms);
+  expect_held(world, 60ms + world.distance, 600ms);
+}
+
+TEST_P(Policing, HoldsAFloodWhoseCountsAreVagueOrThinned) {
+  Rules rules = policing_rules();
+  rules.fallback.window = 200ms;
+  Policed world(GetParam(), rules);
+  world.blur = [is_thinned = GetParam() % 2 == 0](Tick& tick) {
+    if (is_thinned) {
+      tick.sampling = 64;
+      return;
+    }
+    tick.coarse_from = {};
+    std::ranges::fill(tick.passed, std::pair(tick.end - 30ms, tick.end));
+  };
+  world.sources[kVictim] = evenly(5);
+  world.run(800ms);
+  expect_held(world, 300ms, 800ms);
+}
+
 TEST_P(Policing, FailsOpenWhenNoReportsCome) {
   Policed world(GetParam());
   world.sources[kVictim] = evenly(10);
@@ -313,6 +354,40 @@ TEST_P(Policing, PulsesThatGoRoundTheKeysCostTheOthersInTheirSumNothing) {
   }
   world.run(9 * period);
   EXPECT_EQ(world.dropped(kNextDoor, 0ms, 9 * period), 0);
+}
+
+TEST_P(Policing, HoldsASumSoonAfterAFloodOnOneKeyHasSpreadOverAll) {
+  Policed world(GetParam(), with_policed_sum(2));
+  world.sources[kVictim] = evenly(8, 200ms);
+  for (const Key key : keys_from(0, 16)) {
+    if (key != kVictim) {
+      world.sources[key] = [](Duration at, std::uint16_t) { return at < 200ms ? 0 : kHeldTo / 15; };
+    }
+  }
+  world.run(400ms);
+  double times = 0;
+  for (const Key key : keys_from(0, 16)) {
+    times += world.delivered(key, 250ms, 400ms);
+  }
+  EXPECT_NEAR(times / 2, 1, 0.2);
+}
+
+TEST(PolicingACarpet, SmallFloodsDoNotProlongTheDropsAfterALargeOne) {
+  Rules rules = policing_rules();
+  rules.each.push_back(group("small", {.packets_per_s = 500}, keys_from(16, 2000)));
+  rules.each.back().rule.polices = true;
+  Policed world(0, rules);
+  for (const Key key : keys_from(16, 2000)) {
+    world.sources[key] = [](Duration, std::uint16_t ingress) { return ingress == 0 ? 3000 : 0; };
+  }
+  for (Duration from{}; from < 600ms; from += 200ms) {
+    world.sources[kVictim] = evenly(5);
+    world.run(110ms);
+    world.sources[kVictim] = evenly(0.5);
+    world.run(90ms);
+    EXPECT_GT(world.dropped(kVictim, from + 100ms, from + 110ms), 0);
+    EXPECT_EQ(world.dropped(kVictim, from + 160ms, from + 200ms), 0);
+  }
 }
 
 TEST(PolicingACarpet, AMeterSaysHowLongItsFloodsWaitToBeRead) {

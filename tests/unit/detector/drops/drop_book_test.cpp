@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "detector/drops/drop_book.hpp"
+#include "detector/drops/known_orders.hpp"
 #include "detector/proof/ban_rules.hpp"
 #include "protocol/fast/signal/target.hpp"
 #include "unit/detector/bans/support.hpp"
@@ -49,7 +50,8 @@ class DropBookTest : public testing::Test {
     throw Error("no such limit");
   }
   /// A meter reads them twice.
-  void read(const std::vector<PresentRate>& rates) {
+  void read(std::vector<PresentRate> rates) {
+    std::ranges::for_each(rates, [](PresentRate& one) { one.span = 10ms; });
     for (int turn = 0; turn < 2; ++turn) {
       now += 5ms;
       book.take(0, {now, rates}, now);
@@ -232,6 +234,95 @@ TEST_F(DropBookTest, NeighboursLoseNothingWhileNodesTakeUpANewLimitForTheFlooded
   }
   read({of_prefix, target("10.0.0.1", 50'000)});
   EXPECT_THAT(pass("10.0.0.1"), DoubleNear(0.02, 1e-9));
+}
+
+constexpr std::string_view kHostAndUdp =
+    "host_pps = 20000\nresponse = 'police'\n[[group.limit]]\nmatch = {protocol = 'udp'}\nhost_pps = 10000";
+
+TEST_F(DropBookTest, AHostIsHeldAsSoonAsItsFloodChangesKind) {
+  use(policed_group(kHostAndUdp));
+  read({target("10.0.0.1", 200'000), target("10.0.0.1", 200'000, "udp")});
+  EXPECT_EQ(pass("10.0.0.1", 6), 1);
+  read({target("10.0.0.1", 200'000), target("10.0.0.1", 0, "udp")});
+  EXPECT_THAT(pass("10.0.0.1", 6), DoubleNear(0.1, 1e-9));
+}
+
+TEST_F(DropBookTest, AFloodThatSomeIngressCountsUnderOtherLimitsHasNotEnded) {
+  use(policed_group(kHostAndUdp));
+  read({target("10.0.0.1", 200'000), target("10.0.0.1", 200'000, "udp")});
+  PresentRate part = target("10.0.0.1", 100'000, "udp");
+  part.is_partial = true;
+  for (const Time end = now + 1s; now < end;) {
+    read({target("10.0.0.1", 200'000), part});
+    ASSERT_EQ(pass("10.0.0.1", 6), 1);
+  }
+}
+
+TEST_F(DropBookTest, AHostIsHeldAsSoonAsTheLimitOnItsFloodsKindIsRemoved) {
+  use(policed_group(kHostAndUdp));
+  read({target("10.0.0.1", 200'000), target("10.0.0.1", 200'000, "udp")});
+  use(policed_group("host_pps = 20000\nresponse = 'police'"));
+  read({target("10.0.0.1", 200'000)});
+  EXPECT_THAT(pass("10.0.0.1"), DoubleNear(0.1, 1e-9));
+}
+
+TEST_F(DropBookTest, LimitsThatOverlapCostTheNeighboursNothing) {
+  use(
+      policed_group("host_pps = 30000\npps = 45000\nresponse = 'police'\n"
+                    "[[group.limit]]\nmatch = {protocol = 'udp'}\npps = 30000"));
+  const auto of_udp = [this](double packets) { return target("10.0.2.0/23", packets, "udp"); };
+  read({target("10.0.2.1", 200'000), of_udp(200'000), prefix("10.0.2.0/23", 205'000)});
+  EXPECT_EQ(pass("10.0.2.9", 6), 1);
+  read({target("10.0.2.1", 200'000), target("10.0.2.2", 200'000), of_udp(400'000), prefix("10.0.2.0/23", 405'000)});
+  EXPECT_EQ(pass("10.0.2.9", 6), 1);
+}
+
+TEST_F(DropBookTest, AFloodThatSomeIngressCountsForThePrefixAroundCostsThatNothing) {
+  use(policed_group("host_pps = 20000\npps = 60000\nresponse = 'police'"));
+  read({target("10.0.1.7", 300'000), prefix("10.0.1.0/25", 150'000), prefix("10.0.0.0/23", 160'000)});
+  EXPECT_EQ(pass("10.0.0.200"), 1);
+  read({target("10.0.1.7", 300'000), prefix("10.0.1.0/25", 300'000), prefix("10.0.0.0/23", 120'000)});
+  EXPECT_EQ(pass("10.0.0.200"), 0.5) << "a flood of its own";
+}
+
+TEST_F(DropBookTest, GoesByPrefixesThatTheWitnessesHaveNotConfirmed) {
+  table = std::make_shared<const PrefixTable>(table->with_unconfirmed({{3, 5}}));
+  use(policed_group("host_pps = 1000\nresponse = 'police'"));
+  read({target("10.0.0.1", 2000)});
+  EXPECT_EQ(pass("10.0.0.1"), 0.5);
+}
+
+OrderSet with_unban(Time given) {
+  OrderSet orders;
+  orders.add(Prefix::parse("10.0.0.1"),
+             {.kind = Order::Kind::kExemption, .id = {1, 1}, .given = given, .lasts = 10min});
+  return orders;
+}
+
+TEST(KnownOrders, AnExemptionLastsItsTimeWhateverTheWallClocksSay) {
+  const Time now{1000h};
+  for (const Time by_wall : {Time{1h}, Time{500'000h}}) {
+    KnownOrders known;
+    known.take_stored(with_unban(by_wall), true, now);
+    known.take_stored(with_unban(by_wall), true, now + 5min);
+    EXPECT_THAT(known.exempt_at(now + 9min), testing::Optional(testing::SizeIs(1)));
+    EXPECT_THAT(known.exempt_at(now + 11min), testing::Optional(IsEmpty()));
+    known.take_told(with_unban(Time{7h} - 4min), true, now - Time{7h}, now);
+    known.take_stored(with_unban(by_wall), true, now);
+    EXPECT_THAT(known.exempt_at(now + 5min), testing::Optional(testing::SizeIs(1)));
+    EXPECT_THAT(known.exempt_at(now + 7min), testing::Optional(IsEmpty()));
+  }
+}
+
+TEST(KnownOrders, AnOldCopyEndsNoExemptionAndIsNotEnoughToGoBy) {
+  const Time now{1000h};
+  KnownOrders known;
+  known.take_stored({}, false, now);
+  known.take_told({}, false, {}, now);
+  EXPECT_EQ(known.exempt_at(now), std::nullopt);
+  known.take_told(with_unban(now), true, {}, now);
+  known.take_stored({}, true, now);
+  EXPECT_THAT(known.exempt_at(now), testing::Optional(testing::SizeIs(1)));
 }
 
 TEST_F(DropBookTest, KindsThatOnlyMayOverlapAreEachHeld) {
