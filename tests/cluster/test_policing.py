@@ -128,7 +128,7 @@ def test_an_ingress_keeps_its_exemptions_through_a_restore(passes, cluster, tmp_
     cluster.run("apply")
     ingress, actor = cluster.replicas
     cluster.run("backup", tmp_path / "backup")
-    cluster.run("unban", VICTIM, "--for", "1h")
+    eventually(cluster.run, "unban", VICTIM, "--for", "1h")
     eventually(is_spared, passes, cluster)
     actor.stop()
     before = ingress.get("/v1/status")["history"]["generation"]
