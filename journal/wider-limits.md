@@ -34,3 +34,6 @@ These are single runs of the testers' scripts on four shared cores, so the figur
 | Changing kind: pps that passed a limit of 20,000 | 107,000 | 30,675 and 32,460 |
 | Removed limit: how long the flood passed whole | 1.9 s | No tenth of a second |
 | Changed prefixes: changes that cost the neighbour packets | 12 of 14 | 1 of 8, with 30 packets |
+
+The closed-loop tests were also run with 300 seeds where CI has 20. Under 10% loss of reports, a flood on one key cost its neighbour 0.4 packets in one seed, and in none with the old hold.
+The far ingress's flood passed up to 1.27 limits for 20 ms in five seeds. Five seeds dropped packets over 50 ms after a flood's end under that loss, both before and after.

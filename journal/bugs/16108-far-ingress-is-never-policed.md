@@ -22,4 +22,4 @@ The cost is that a flood whose counts were late is dropped for that much longer 
 
 ## Test
 
-`Policing.HoldsAFloodAtAFarIngress`.
+`Policing.HoldsAFloodAtAFarIngress`, which failed before the fix.

@@ -20,4 +20,4 @@ A count is spread evenly over its interval, and read as late as [a far ingress's
 
 ## Test
 
-`Policing.HoldsAFloodWhoseCountsAreVagueOrThinned`.
+`Policing.HoldsAFloodWhoseCountsAreVagueOrThinned`, which failed before the fix.

@@ -22,4 +22,4 @@ I first gave all large floods half of each turn. That made a carpet of 384 wait 
 
 ## Test
 
-`PolicingACarpet.SmallFloodsDoNotProlongTheDropsAfterALargeOne`. No script shows the rest, which needs millions of packets a second.
+`PolicingACarpet.SmallFloodsDoNotProlongTheDropsAfterALargeOne`, which failed before the fix. No script shows the rest, which needs millions of packets a second.

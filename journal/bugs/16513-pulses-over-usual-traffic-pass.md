@@ -20,4 +20,4 @@ Pulses and pauses are measured from the lowest 10 ms of the last 160, and the pe
 
 ## Test
 
-`Policing.HoldsPulsesOnTopOfUsualTraffic`.
+`Policing.HoldsPulsesOnTopOfUsualTraffic`, which failed before the fix.

@@ -27,4 +27,4 @@ A replica hands the orders that it knows to its next run, and merges the registe
 
 ## Test
 
-`test_an_ingress_keeps_its_exemptions_through_a_restore` in `tests/cluster/test_policing.py`, which fails on 0.13.0.
+`test_an_ingress_keeps_its_exemptions_through_a_restore` in `tests/cluster/test_policing.py`, which fails on 0.13.0. The tester's script then dropped nothing in 25 restores with the actors down.
