@@ -18,7 +18,7 @@ A tick has one sampling figure, which even unmatched samples set. The sure rate 
 
 Only samples that are counted set the figure, and the sure rate follows the figure that the proof uses. So the sure rate is true.
 
-Where one replica has both capture and sFlow of tracked traffic, its exact counts are still judged as samples, and `status` gives the higher rate. Separating them needs a second set of counts in each tick.
+Where one replica has both capture and sFlow of tracked traffic, its exact counts are still judged as samples, and `status` gives the higher rate. That was later mended as [16105](16105-router-hides-captured-floods.md).
 
 ## Test
 

@@ -56,6 +56,8 @@ TrafficTally::TrafficTally(Matcher matcher, Adder& traffic,
 
 void TrafficTally::spare_in(Adder& adder) { spared_ = &untimed(adder); }
 
+void TrafficTally::sample_in(Adder& adder) { sampled_ = &untimed(adder); }
+
 void TrafficTally::signal_in(Adder& adder) { signals_ = &untimed(adder); }
 
 void TrafficTally::redate(const Dating& dating, Adder* adder, bool is_estimate) {
@@ -64,6 +66,9 @@ void TrafficTally::redate(const Dating& dating, Adder* adder, bool is_estimate) 
   dating_ = dating;
   adder_ = adder;
   adder_->mark(dating.from, dating.to);
+  if (adder == traffic_) {
+    sampled_->mark(dating.from, dating.to);
+  }
   sampler_.backdate(dating.from, dating.to);
 }
 
@@ -195,7 +200,7 @@ void TrafficTally::flush(Batch& batch) {
     }
     // The adder refuses kNoKey.
     const bool is_matched =
-        (is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_)->add(keys[i], batch.counts[i]);
+        (is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_for(batch.rates[i]))->add(keys[i], batch.counts[i]);
     if (is_estimate_) [[unlikely]] {
       continue;
     }

@@ -99,6 +99,8 @@ class TrafficTally {
   /// Gives it a second adder, for the addresses that a matcher spares. It must have one before it counts by such a
   /// matcher.
   void spare_in(Adder& adder);
+  /// Gives it an adder for the packets that stand for several, so that the others are not judged as samples.
+  void sample_in(Adder& adder);
   /// Gives it an adder that feeds only the rates. It must have one before its gates are declared.
   void signal_in(Adder& adder);
   /// Later packets also count for their targets by this one, unless it is null. It gets the old one in exchange.
@@ -156,6 +158,7 @@ class TrafficTally {
     std::array<Sample*, Matcher::kBatch> samples;
     std::array<TargetCounter::Noted, Matcher::kBatch> noted;
   };
+  [[nodiscard]] Adder* adder_for(std::uint32_t rate) const { return rate > 1 && adder_ == traffic_ ? sampled_ : adder_; }
   void settle(Fate fate, const KeptCount& count);
   void date(const Dating& dating, Adder* adder, bool is_estimate = false) {
     if (dating != dating_ || adder != adder_ || is_estimate != is_estimate_) {
@@ -169,6 +172,7 @@ class TrafficTally {
 
   Matcher matcher_;
   Adder* traffic_;
+  Adder* sampled_ = traffic_;
   Adder* spared_ = nullptr;
   Adder* signals_ = nullptr;
   /// The one that has the dating.

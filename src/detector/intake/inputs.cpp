@@ -160,7 +160,7 @@ void Inputs::set(const Settings& settings) {
   }
   tend();
   if (adder_ == nullptr && !(live_.empty() && waiting_.empty())) {
-    adder_ = &traffic_.make_adder();
+    adder_ = &make_unsampled_adder(*replica_, traffic_);
   }
   std::set<std::uint32_t> readers;
   for (const InputSpec& input : settings.inputs) {
@@ -297,6 +297,7 @@ void Inputs::use(const PrefixTable& table, const std::set<Prefix>& allowed, cons
     tally_->swap_targets(first_targets_);
     tally_->memos() = templates_.take_loaded();
     tally_->gates() = std::move(first_gates_);
+    tally_->sample_in(traffic_.make_adder());
     tally_->signal_in(make_signal_adder(*replica_, traffic_));
     sampler_ = &tally_->sampler();
   }
