@@ -1,6 +1,6 @@
 # 20701. While 17 ingresses are down or blind, no ban ends anywhere
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ This was read in the code. A list names at most `SomeReplicas::kMostNamed` blind
 
 ## Fix
 
-None yet. A list could carry the blind ingresses as a set of bits.
+A list names every silent, blind and doubted ingress, as a bitmap past 16.
 
 ## Test
 
-`tests/open/cases/connectors/other_ingresses_hold_every_ban.py` shows it.
+`Coverage.AListNamesEveryBlindIngress` fails without it. In the tester's script, the ban now ends after 5 s.

@@ -1,6 +1,6 @@
 # 20706. With flow records of many busy prefixes, floods are missed and no alert ends, while detection is often called full
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -24,8 +24,9 @@ This was read in the code, in src/protocol/fast/meter/judge.cpp. A prefix whose 
 
 ## Fix
 
-None yet. Evidence could be ranked by its rate over its own interval, and the floor could stay up for as long as the dropped evidence would have been needed.
+Once evidence has half of its room, the gate before it leaks half of the limit in place of a sixteenth, and is as deep as the longest recent interval. So harmless prefixes stay out, and nothing is evicted. That can take half an interval at the limit from a flood, so `too_many_floods` states a sure rate that is a third higher.
+The floor of an eviction is now stated for two intervals. Over 32,768 prefixes above half of their limits still push a young flood out, which is then reported throughout.
 
 ## Test
 
-`tests/open/cases/connectors/busy_table_hides_floods.py` shows it.
+`Intervals.MoreBusyKeysThanEvidenceHasRoomForHideNoFloodOfSmallRecords` fails without it. In the tester's script, the flood is flagged and the alerts end.

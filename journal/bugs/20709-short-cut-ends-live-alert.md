@@ -1,6 +1,6 @@
 # 20709. Under flow records, a cut of 0.2 s ends the alert of a flood that goes on
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ This was read in the code. One tick's signal carries a whole timeout of a flow's
 
 ## Fix
 
-None yet. After a gap at an ingress whose counts have intervals, calm could count only from the gap's end.
+A gap is a dated [doubt](../doubt-is-not-calm.md), and the wait for calm begins anew after it. A flood that lies wholly in the lost record is still missed, and the gap is reported.
 
 ## Test
 
-`tests/open/cases/connectors/short_cut_ends_live_alert.py` shows it.
+`Intervals.AGapThatTakesOneRecordOfAFloodDoesNotEndItsAlert` fails without it. The tester's script passes.

@@ -199,8 +199,8 @@ void TrafficTally::flush(Batch& batch) {
       targets_->count(batch.addresses[i], keys[i], batch.noted[i], batch.counts[i], {dating_->from, dating_->to});
     }
     // The adder refuses kNoKey.
-    const bool is_matched =
-        (is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_for(batch.rates[i]))->add(keys[i], batch.counts[i]);
+    const bool is_matched = (is_spared && adder_ != traffic_) ||
+                            (is_spared ? spared_ : adder_for(batch.rates[i]))->add(keys[i], batch.counts[i]);
     if (is_estimate_) [[unlikely]] {
       continue;
     }

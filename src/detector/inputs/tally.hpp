@@ -158,7 +158,9 @@ class TrafficTally {
     std::array<Sample*, Matcher::kBatch> samples;
     std::array<TargetCounter::Noted, Matcher::kBatch> noted;
   };
-  [[nodiscard]] Adder* adder_for(std::uint32_t rate) const { return rate > 1 && adder_ == traffic_ ? sampled_ : adder_; }
+  [[nodiscard]] Adder* adder_for(std::uint32_t rate) const {
+    return rate > 1 && adder_ == traffic_ ? sampled_ : adder_;
+  }
   void settle(Fate fate, const KeptCount& count);
   void date(const Dating& dating, Adder* adder, bool is_estimate = false) {
     if (dating != dating_ || adder != adder_ || is_estimate != is_estimate_) {

@@ -207,5 +207,16 @@ TEST(Intervals, MoreBusyKeysThanEvidenceHasRoomForHideNoFloodOfSmallRecords) {
   EXPECT_FALSE(rig.ended[0].lost_sight);
 }
 
+TEST(Intervals, AGapThatTakesOneRecordOfAFloodDoesNotEndItsAlert) {
+  Site site({in_batches(2s)});
+  site.carry(10, 5900ms);
+  site.loss = 1;
+  site.carry(10, 200ms);
+  site.loss = 0;
+  site.carry(10, 4s);
+  EXPECT_EQ(site.detector.started.size(), 1U);
+  EXPECT_THAT(site.detector.ended, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tallycast::detector
