@@ -56,6 +56,8 @@ TrafficTally::TrafficTally(Matcher matcher, Adder& traffic,
 
 void TrafficTally::spare_in(Adder& adder) { spared_ = &untimed(adder); }
 
+void TrafficTally::sample_in(Adder& adder) { sampled_ = &untimed(adder); }
+
 void TrafficTally::signal_in(Adder& adder) { signals_ = &untimed(adder); }
 
 void TrafficTally::redate(const Dating& dating, Adder* adder, bool is_estimate) {
@@ -64,6 +66,9 @@ void TrafficTally::redate(const Dating& dating, Adder* adder, bool is_estimate) 
   dating_ = dating;
   adder_ = adder;
   adder_->mark(dating.from, dating.to);
+  if (adder == traffic_) {
+    sampled_->mark(dating.from, dating.to);
+  }
   sampler_.backdate(dating.from, dating.to);
 }
 
@@ -194,8 +199,8 @@ void TrafficTally::flush(Batch& batch) {
       targets_->count(batch.addresses[i], keys[i], batch.noted[i], batch.counts[i], {dating_->from, dating_->to});
     }
     // The adder refuses kNoKey.
-    const bool is_matched =
-        (is_spared && adder_ != traffic_) || (is_spared ? spared_ : adder_)->add(keys[i], batch.counts[i]);
+    const bool is_matched = (is_spared && adder_ != traffic_) ||
+                            (is_spared ? spared_ : adder_for(batch.rates[i]))->add(keys[i], batch.counts[i]);
     if (is_estimate_) [[unlikely]] {
       continue;
     }
