@@ -278,7 +278,6 @@ void TrafficReplica::reload(const Settings& next, Fit fit) try {
   HostRules host = HostRules::load(next.with(roster_->get()->cluster));
   const std::scoped_lock alone(changing_);
   Configuration configuration = detection_.configuration()->with(std::move(host.rules), fit);
-  reloaded_at_ = Clock::now();
   inputs_.set(next);
   use(std::move(configuration));
   if (active_) {
@@ -307,17 +306,7 @@ void TrafficReplica::try_out(const Settings& next) const {
 
 UnsavedCounts TrafficReplica::abandon() {
   inputs_.stop();
-  // The history that would have renewed its grants has ended. Only a standby or a revision can have taken a router, and
-  // a restore gives out the latest revision first.
-  inputs_.with_gates([this](ExporterGates& gates, RevisionId) {
-    gates.each([this](const Router& router, ExporterGate& gate) {
-      const ExporterGate::Standing& standing = gate.standing();
-      if (!router.standby && standing.is_declared && !standing.is_rivalled &&
-          standing.confirmed > reloaded_at_.load()) {
-        gate.renew(Clock::now());
-      }
-    });
-  });
+  // What waits for a grant is left out. Only the history that has ended could say that no other replica counted it.
   std::ignore = owners_.stop(Duration::zero());
   replica_.stop(Duration::zero());
   // It may move the counts to other keys.

@@ -89,7 +89,6 @@ class TrafficReplica final : public NodeService {
   std::unique_ptr<AttackTracker> tracker_;
   std::atomic<bool> is_actor_ = false;
   std::atomic<bool> active_ = false;
-  std::atomic<Time> reloaded_at_;
 
   /// Held throughout a change of configuration.
   std::mutex changing_;
