@@ -52,6 +52,8 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [cell-meter](cell-meter.md) | The meter sums whole bins in one cache line for each key, and misses its aim for speed. |
 | [intervals](intervals.md) | A count has a stated interval, and proves a rate only in spans that hold all of it. |
 | [sure-rate](sure-rate.md) | One model of windows, intervals and samples gives the sure rate. |
+| [doubt-is-not-calm](doubt-is-not-calm.md) | Traffic that a stage loses is either bounded or a dated doubt of its ingress, and only proof ends an alert as calm. |
+| [whole-subjects](whole-subjects.md) | Tables go by a digest together with its whole target, so equal digests do no harm. |
 
 ## Sums
 
@@ -78,6 +80,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [heavier-loads](heavier-loads.md) | A larger socket and unequal parts let four times the load be saved. Where the other heavy scenarios stand. |
 | [wide-gcm](wide-gcm.md) | A cipher of our own for processors without AVX-512. |
 | [digest](digest.md) | One witness tells each block of publishers their stamps and what all three disks have. It replaces the echo and [one-receipt-a-tick](replaced/one-receipt-a-tick.md). |
+| [local-reads-in-order](local-reads-in-order.md) | A local read of sums is refused while it lacks anything that an earlier answer showed. |
 
 ## Failure and overload
 
@@ -102,6 +105,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [sieve](sieve.md) | A spray's weights are added up in buckets, and only the heavy keys are sorted. An overloaded replica says so. |
 | [small-clusters](small-clusters.md) | New clusters get aggregators and sums from 12 replicas on. |
 | [takers-steady-path](takers-steady-path.md) | A taker merges in timed turns, from trains of several frames, into a queue that is divided by key. |
+| [running-out-of-memory](running-out-of-memory.md) | A call takes its memory before it changes anything, and a test fails each allocation in turn. |
 
 ## Regions
 
@@ -186,6 +190,10 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [grants](grants.md) | An actor that is cut off starts no ban, and only every actor's word confirms an unban. The model broke the plan to confirm by a quorum and a wait. |
 | [own-exabgp](own-exabgp.md) | An ExaBGP with any other source of routes is refused, in place of telling its routes apart. |
 | [records-by-traffic-time](records-by-traffic-time.md) | Ingresses push dated samples, and records wait for all of them. |
+| [routers-at-their-limits](routers-at-their-limits.md) | A router's stream is known by its socket, and what is kept for routers is bounded for each. |
+| [room-for-records](room-for-records.md) | An actor records a bounded number of attacks, and the largest first. |
+| [proofs-across-rules](proofs-across-rules.md) | A proof must hold under the rules of its traffic's time. |
+| [wider-limits](wider-limits.md) | A wider limit subtracts only what narrower ones drop at the time of its reading. |
 
 ## The program
 
@@ -204,6 +212,8 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [versioned-prefix-changes](versioned-prefix-changes.md) | A change of prefixes names the version that its command saw. |
 | [one-configuration](one-configuration.md) | The applied revision is the only configuration, and a starting node catches up before it takes a token. |
 | [idempotency-keys](idempotency-keys.md) | `Idempotency-Key` is refused, since it could not be kept. |
+| [changes-over-shards](changes-over-shards.md) | A change of prefixes adds before it retires, and has its room checked in every shard. |
+| [counts-through-a-restore](counts-through-a-restore.md) | A replica passes its unsaved counts on to the run that follows a restore. |
 
 ## Evidence
 
@@ -327,3 +337,10 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [outside-check-regions](runs/outside-check-regions.md) | A model that had not written it recorded requests under regional faults in 0.11.0. |
 | [outside-check-regional-flags](runs/outside-check-regional-flags.md) | A model that had not written it looked for false and missed flags on maps. |
 | [changed-tests-0.11-other](runs/changed-tests-0.11-other.md) | The other tests that 0.11.0 changed. |
+| [outside-check-core-0.14.0](runs/outside-check-core-0.14.0.md) | A model tested the core of 0.13.0 at its limits, and checked a record of requests. |
+| [outside-check-connectors-0.14.0](runs/outside-check-connectors-0.14.0.md) | A model tested its clients and connectors. |
+| [outside-check-operations-0.14.0](runs/outside-check-operations-0.14.0.md) | A model tested its operators' tools. |
+| [review-operations-inputs-0.14.0](runs/review-operations-inputs-0.14.0.md) | A model tried to break the fixes of 0.14.0 for operations and inputs. |
+| [review-routers-library-0.14.0](runs/review-routers-library-0.14.0.md) | The same for routers and the library. |
+| [review-detection-bans-0.14.0](runs/review-detection-bans-0.14.0.md) | The same for detection and bans. |
+| [figures-0.14.0](runs/figures-0.14.0.md) | 0.14.0 was timed beside 0.13.0. |

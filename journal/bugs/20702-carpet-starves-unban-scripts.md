@@ -1,6 +1,6 @@
 # 20702. While a carpet moves, the script lifts no ban, not even after a confirmed unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ This was read in the code. `Coordinator::scripts` in src/detector/bans/notificat
 
 ## Fix
 
-None yet. Some of the eight places could go to orders and to unbans, the oldest first.
+Floods' bans, orders, other unbans and retries wait in four lines, and a free place goes to the line that has the fewest scripts running.
 
 ## Test
 
-`tests/open/cases/connectors/carpet_starves_unban_scripts.py` shows it.
+`Notifications.ACarpetKeepsNoUnbanOrOrderWaiting` failed before the fix. The finder's script passes.

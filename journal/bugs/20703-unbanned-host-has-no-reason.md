@@ -1,6 +1,6 @@
 # 20703. Under a limit for hosts, `status` does not say why a flood gets no ban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ This was read in the code. `AttackTracker::apply_terms` clears `may_ban` where t
 
 ## Fix
 
-None yet.
+A case remembers that the meters would ban its host, and when they last proved it, so `status` can give the reason.
 
 ## Test
 
-`tests/open/cases/connectors/unbanned_host_has_no_reason.py` shows it.
+`test_status_says_why_a_host_that_gets_only_bursts_is_not_banned` failed before the fix. The finder's script passes.

@@ -1125,8 +1125,8 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 12101 | [A short stall could cost a replica its real time, and then floods](12101-stall-costs-real-time.md) | fixed |
 | 12102 | [A far witness with an empty disk took two snapshots, and 5 to 6 s](12102-empty-far-witness-needs-two-snapshots.md) | fixed |
 | 12103 | [On a full host, own totals converge seconds after the load has ended](12103-starved-replicas-stay-behind.md) | partly fixed |
-| 12201 | [A node on a full host showed no weakness in time](12201-starved-node-shows-no-weakness.md) | open |
-| 12202 | [A replica that was cut off was called stalled](12202-cut-off-replica-called-stalled.md) | open |
+| 12201 | [A node on a full host showed no weakness in time](12201-starved-node-shows-no-weakness.md) | fixed, as far as a node can answer |
+| 12202 | [A replica that was cut off was called stalled](12202-cut-off-replica-called-stalled.md) | fixed |
 | 12401 | [Kestrel's ordinary load is reported as weakened](12401-healthy-load-reported-as-weakened.md) | fixed |
 | 12801 | [Short pulses that are rare or irregular pass policing](12801-irregular-pulses-pass-policing.md) | partly fixed |
 | 12901 | [A second kind of flood passes policing whole](12901-second-kind-of-flood-passes.md) | fixed |
@@ -1157,12 +1157,14 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 15004 | [A router that differs from its declaration gives wrong totals, with no report](15004-false-declarations.md) | assumption |
 | 15005 | [After a change of the clock's keeper, far traffic counted for little and `status` did not say so](15005-thinned-far-sums-unreported.md) | fixed, as far as the report |
 | 15007 | [A restore forgets a revocation of which no record is left](15007-restore-forgets-a-revocation.md) | assumption |
+| 15008 | [One silent router holds the bans of every other router of its ingress](15008-silent-router-holds-bans-of-other-routers.md) | open |
 | 15013 | [A replica that starts with old prefixes drops what passes 131,072 addresses](15013-early-addresses.md) | assumption |
 | 15102 | [The benchmark takes any weakness for a report of any miss](15102-any-weakness-excused-a-miss.md) | partly fixed |
 | 16001 | [Large adds made a replica drop a whole tick](16001-large-add-drops-tick.md) | fixed |
 | 16002 | [After an overload, a taker's totals stand still and short for seconds](16002-overloaded-taker-stands-still.md) | open |
 | 16003 | [After a cut of four seconds, a region's totals take three to five seconds to converge](16003-region-converges-slowly.md) | open |
 | 16004 | [The benchmark calls totals wrong while their replica fetches a snapshot](16004-bench-calls-late-totals-wrong.md) | fixed |
+| 16105 | [An sFlow router hid the captured floods of its replica](16105-router-hides-captured-floods.md) | fixed |
 | 16106 | [Without the way to one of two switches, no alert or ban ended](16106-all-lists-take-one-switch.md) | fixed |
 | 16107 | [An ingress's restart splits one flood into two records, with no ingress missing](16107-restart-of-an-ingress-splits-a-record.md) | fixed |
 | 16109 | [After an `apply` during an outage, no flood was flagged for 2 s more](16109-revision-in-outage-delays-flags.md) | fixed |
@@ -1222,6 +1224,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16805 | [With regions, the page calls old figures current for 8 s](16805-page-stays-current-while-its-replica-stands-still.md) | fixed |
 | 16806 | [A restart of all actors splits the record of a steady flood](16806-restart-of-all-actors-splits-a-record.md) | fixed |
 | 16807 | [A sound region was called cut off, and one with no way out was called ready](16807-region-states-contradict.md) | fixed |
+| 20001 | [Under heavy jitter, a cluster's first round trips misdated traffic and raised a false flag](20001-first-round-trips-trusted.md) | fixed |
 | 20100 | [A replica whose thread could not start hung, and one whose thread lacked memory aborted its program](20100-start-without-thread-hangs.md) | fixed |
 | 20101 | [A program can still crash if memory runs out inside a meter or its alerts](20101-hash-tables-break-without-memory.md) | open |
 | 20102 | [A witness went on asking the witness that could not give it a snapshot](20102-witness-asks-failed-server-again.md) | fixed |
@@ -1229,26 +1232,34 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 20201 | [`restore` takes minutes when many hosts are silent](20201-restore-probes-in-turn.md) | fixed |
 | 20202 | [`restore` does not say what it or the witnesses wait for](20202-restored-but-waiting.md) | fixed |
 | 20300 | [A router that names its domains anew for each collector counts twice at a move](20300-domains-for-each-collector-count-twice.md) | fixed |
-| 20301 | [A rate can double for a moment when a router is given to a replica that has never read the table of owners](20301-rate-doubles-at-an-unread-move.md) | open |
+| 20301 | [A rate can double for a moment when a router is given to a replica that has never read the table of owners](20301-rate-doubles-at-an-unread-move.md) | fixed |
+| 20302 | [Two seeds of the routers' owners fail, in 24,000](20302-two-rare-seeds-of-the-owners.md) | open |
 | 20400 | [When all clocks stepped back, moving traffic under the limit was flagged](20400-clocks-step-back-false-flag.md) | fixed |
 | 20500 | [Rules with 50,000 sums are refused](20500-rules-with-many-sums-are-refused.md) | fixed |
-| 20601 | [`status` never says that two witnesses have outlived a dead third](20601-status-never-says-outlived.md) | open |
-| 20602 | [Once an accepted variable's keys have counts, the witnesses lack the memory for a backup](20602-full-variable-has-no-backup.md) | open |
-| 20603 | [Under a cap of 2.5 GiB, one count to an accepted variable stops the witnesses, though 1.5 GiB is enough](20603-higher-cap-kills-witnesses.md) | open |
-| 20604 | [Refilling one witness makes the other two run out of memory, and saving stops](20604-refill-ends-other-witnesses.md) | open |
-| 20701 | [While 17 ingresses are down or blind, no ban ends anywhere](20701-other-ingresses-hold-every-ban.md) | open |
+| 20501 | [Actors that lack cores run few scripts, and do not list their bans](20501-starved-actors-run-few-scripts.md) | open |
+| 20601 | [`status` never says that two witnesses have outlived a dead third](20601-status-never-says-outlived.md) | fixed |
+| 20602 | [Once an accepted variable's keys have counts, the witnesses lack the memory for a backup](20602-full-variable-has-no-backup.md) | fixed |
+| 20603 | [Under a cap of 2.5 GiB, one count to an accepted variable stops the witnesses, though 1.5 GiB is enough](20603-higher-cap-kills-witnesses.md) | fixed |
+| 20604 | [Refilling one witness makes the other two run out of memory, and saving stops](20604-refill-ends-other-witnesses.md) | fixed |
+| 20701 | [While 17 ingresses are down or blind, no ban ends anywhere](20701-other-ingresses-hold-every-ban.md) | fixed |
 | 20702 | [While a carpet moves, the script lifts no ban, not even after a confirmed unban](20702-carpet-starves-unban-scripts.md) | open |
 | 20703 | [Under a limit for hosts, `status` does not say why a flood gets no ban](20703-unbanned-host-has-no-reason.md) | open |
-| 20704 | [A lowered limit bans hosts for traffic that had ended under the old one](20704-lowered-limit-bans-past-traffic.md) | open |
-| 20705 | [After the actors restart, a late flow record bans a host for traffic that was allowed](20705-restart-bans-allowed-traffic.md) | open |
-| 20706 | [With flow records of many busy prefixes, floods are missed and no alert ends, while detection is often called full](20706-busy-table-hides-floods.md) | open |
-| 20707 | [A program that unloads the library after closing on a hung disk dies when the disk returns](20707-unload-after-hung-disk-crashes.md) | open |
-| 20708 | [A ban ends during its flood when the only ingress that still carries it dies](20708-sixth-ingress-holds-no-ban.md) | open |
-| 20709 | [Under flow records, a cut of 0.2 s ends the alert of a flood that goes on](20709-short-cut-ends-live-alert.md) | open |
-| 20801 | [A rehearsed restore runs the unban script for the real cluster's bans](20801-rehearsal-lifts-real-bans.md) | open |
+| 20704 | [A lowered limit bans hosts for traffic that had ended under the old one](20704-lowered-limit-bans-past-traffic.md) | fixed |
+| 20705 | [After the actors restart, a late flow record bans a host for traffic that was allowed](20705-restart-bans-allowed-traffic.md) | fixed |
+| 20706 | [With flow records of many busy prefixes, floods are missed and no alert ends, while detection is often called full](20706-busy-table-hides-floods.md) | fixed |
+| 20707 | [A program that unloads the library after closing on a hung disk dies when the disk returns](20707-unload-after-hung-disk-crashes.md) | fixed |
+| 20708 | [A ban ends during its flood when the only ingress that still carries it dies](20708-sixth-ingress-holds-no-ban.md) | fixed |
+| 20709 | [Under flow records, a cut of 0.2 s ends the alert of a flood that goes on](20709-short-cut-ends-live-alert.md) | fixed |
+| 20801 | [A rehearsed restore runs the unban script for the real cluster's bans](20801-rehearsal-lifts-real-bans.md) | fixed |
 | 20802 | [After a restore, an ingress drops the packets of an exempt host](20802-restore-polices-exempt-host.md) | open |
-| 20803 | [Replacing the actors one at a time loses the packets of every past attack](20803-replaced-actors-lose-packets.md) | open |
-| 20804 | [Naming other actors during a flood records an attack that never was](20804-new-actors-invent-a-record.md) | open |
-| 20805 | [A restore splits the record of every attack that is under way](20805-restore-splits-records.md) | open |
-| 20806 | [Where the rules only police, the first unban fails without waiting for the actors](20806-first-unban-not-confirmed.md) | open |
+| 20803 | [Replacing the actors one at a time loses the packets of every past attack](20803-replaced-actors-lose-packets.md) | fixed |
+| 20804 | [Naming other actors during a flood records an attack that never was](20804-new-actors-invent-a-record.md) | fixed |
+| 20805 | [A restore splits the record of every attack that is under way](20805-restore-splits-records.md) | fixed |
+| 20806 | [Where the rules only police, the first unban fails without waiting for the actors](20806-first-unban-not-confirmed.md) | fixed |
 | 20807 | [After a restore, one dead actor keeps the bans that the others have suspended](20807-dead-actor-keeps-bans-suspended.md) | open |
+| 21001 | [After a restore, a replica is stopped or retired as if its unsaved updates were saved](21001-restore-hides-unsaved-updates.md) | open |
+| 21002 | [A biflow's answers are lost in silence if its egress is 0](21002-biflow-with-egress-zero.md) | fixed |
+| 21003 | [A router's restart is reported as millions of lost records](21003-restart-passes-for-a-gap.md) | fixed |
+| 21004 | [A tunnel and its port still count twice if the tunnel ends at a loopback address](21004-tunnel-by-another-way-counts-twice.md) | fixed |
+| 21005 | [A replica refuses to start beside a tunnel that has none of its mirror's packets](21005-unrelated-tunnel-is-refused.md) | fixed |
+| 21006 | [A restore makes a router's old owner count what the new one has counted](21006-restore-counts-a-moved-router-twice.md) | open |
