@@ -1,0 +1,24 @@
+# 21104. After a move, a short pause of the router makes the old owner give up the records that wait for a template
+
+Status: open
+
+## Found by
+
+A model as tester of the fix of [16404](16404-move-strands-waiting-records.md), on 7612ecf4. Its kind is "loss". It breaks the promises that records wait an hour for their template, and that a move loses nothing if the router sends to both. It needs a router that is silent for a few seconds. It is new: release 0.13.0 passes the same script.
+
+## How it showed
+
+Records had waited at the owner for 4 s when the router began to send to a second replica too, and was moved there. Later it exported nothing for 5 s, and then sent its template to both.
+Of 910 packets 711 counted, and 199 sets were reported as given up. It showed in 2 of 2 runs. Without the pause all counted.
+
+## Cause
+
+`FlowExporter::follow_estate` takes a silence of `silent_after`, here 3.25 s, to mean that the router has left for good. It leaves all waiting sets to the holder, which can count only those that it has heard itself.
+
+## Fix
+
+None. The old owner could keep the sets that the holder did not find.
+
+## Test
+
+`tests/open/cases/moves/pause_drops_waiting_records.py` is expected to fail.
