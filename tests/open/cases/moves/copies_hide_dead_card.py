@@ -38,5 +38,5 @@ named = not until(lambda: not is_named(), 12)
 detection = site.detection()
 verdict(
     not named,
-    f"expected the dead card to be reported from 6 to 18 s after its end; detection is {detection['state']}, {detection['causes']}",
+    f"expected the dead card to stay reported; detection is {detection['state']}, {detection['causes']}",
 )
