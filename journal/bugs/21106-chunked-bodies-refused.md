@@ -1,6 +1,6 @@
 # 21106. Chunked publishes are refused at a fifth of the limit on bodies
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,8 +17,8 @@ When 100 such jobs published without a pause, nine calls in ten were refused, wh
 
 ## Fix
 
-None. Such a body could take its room as it grows.
+A body in chunks takes twice its present size, and more as it grows. The reference now also states the second that a publish may wait to be parsed.
 
 ## Test
 
-`tests/open/cases/moves/chunked_bodies_refused.py` is expected to fail.
+`test_bodies_in_chunks_take_room_only_as_they_grow` failed before the fix. The finder's script passes.

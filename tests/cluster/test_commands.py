@@ -107,9 +107,11 @@ def test_status_says_what_is_wrong_and_what_to_do(up):
     cluster = up()
     assert json.loads(cluster.run("status", "--json").stdout)["all_ready"]
     assert "updates_applied" in cluster.run("status", "--replica", 1).stdout
+    stopped = time.monotonic()
     cluster.witnesses[1].stop()
     text = cluster.run("status", status=1).stdout
     assert ("restart no other witness" in text) != ("outlived it" in text)
+    assert "restart no other witness" in text or time.monotonic() - stopped > 2, "it cannot be outlived so soon"
     assert "tallycast witness --cluster FILE --id 1" in text
     eventually(lambda: "outlived it" in cluster.run("status", status=1).stdout)
     states = {(node["role"], node["id"]): node["state"] for node in cluster.replicas[0].get("/v1/cluster")["nodes"]}

@@ -1,6 +1,7 @@
 """The HTTP calls: their answers, statuses and limits."""
 
 import contextlib
+import http.client
 import json
 import re
 import resource
@@ -285,3 +286,18 @@ def test_a_partial_subscriber_answers_only_for_its_topics(up):
     cluster.await_totals({B: (2, 1)})
     status, body = partial.read([A])
     assert status == 404 and "subscribe" in body["error"]
+
+
+def test_bodies_in_chunks_take_room_only_as_they_grow(cluster):
+    body = json.dumps({"counts": [{"prefix": A, "bytes": 0, "packets": 0}]}).encode().ljust(170_000)
+    jobs = [http.client.HTTPConnection(urlsplit(cluster.replicas[0].url).netloc, timeout=60) for _ in range(80)]
+    for job in jobs:
+        job.putrequest("POST", "/v1/publish")
+        job.putheader("Authorization", f"Bearer {cluster.token}")
+        job.putheader("Transfer-Encoding", "chunked")
+        job.endheaders(b"%x\r\n%s\r\n" % (len(body), body))
+    time.sleep(1)
+    for job in jobs:
+        with contextlib.closing(job):
+            job.send(b"0\r\n\r\n")
+            assert b"large bodies" not in job.getresponse().read()

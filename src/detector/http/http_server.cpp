@@ -332,7 +332,7 @@ class HttpServer::Daemon {
     }
     own += bytes;
     unread_bytes_ += bytes;
-    call.unread_bytes = bytes;
+    call.unread_bytes += bytes;
     return std::nullopt;
   }
 
@@ -349,10 +349,12 @@ class HttpServer::Daemon {
 
   void take_part(MHD_Connection* connection, Exchange& call, std::string_view part) {
     std::string& body = call.request.body;
-    const std::uint64_t length = declared_length(connection);
-    if (!call.signature && call.unread_bytes == 0 && std::max(length, body.size() + part.size()) > kShortAnswerBytes) {
-      const bool is_known = header(connection, "Transfer-Encoding").empty() && length < call.most_body_bytes;
-      if (call.refusal = take_room(call, is_known ? length : call.most_body_bytes); call.refusal) {
+    const std::size_t size = body.size() + part.size();
+    const std::uint64_t length = header(connection, "Transfer-Encoding").empty() ? declared_length(connection) : 0;
+    if (!call.signature && size > call.unread_bytes && std::max(length, size) > kShortAnswerBytes) {
+      // A body in chunks takes its room as it grows.
+      const std::size_t room = std::min<std::size_t>(length >= size ? length : 2 * size, call.most_body_bytes);
+      if (call.refusal = take_room(call, room - call.unread_bytes); call.refusal) {
         call.route->on_turned_away();
         return;
       }
