@@ -1,6 +1,6 @@
 # 21101. A move counts twice what two of a router's addresses both bring
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -19,8 +19,10 @@ The new owner gets 81 to 100 first by the second address. They follow that strea
 
 ## Fix
 
-None. A datagram could be refused if it came, by any stream, at or before another end. Copies that are packed in another way for each address need the same for their samples.
+Commit 2e1acee3, which the tester's build lacked, already refused what came before the other end. One datagram still counted twice at each move, which was that end itself, by the other way.
+A datagram that is the same as any end of its part now never counts. Once one has shown that the router has two ways, nothing counts that is numbered below a recent end of the same run, whenever it comes.
+The datagrams between the two ends are reported as left out, though the old owner has counted them. Copies that are numbered or packed in another way for each address are not matched, and were not tried.
 
 ## Test
 
-`tests/open/cases/moves/two_ways_count_twice.py` is expected to fail.
+`Handover.WhatComesByTwoWaysCountsOnlyAfterTheLaterEndWhicheverWayIsShorter`. The tester's script got 3 packets too many in three moves before this fix, with sFlow and with IPFIX.

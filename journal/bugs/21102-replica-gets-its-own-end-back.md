@@ -1,6 +1,6 @@
 # 21102. A replica gets its own old end back, and every later move counts twice
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -19,8 +19,8 @@ All that the heir has kept follows the old end, so it counts. The true end is ne
 
 ## Fix
 
-None. An end that has only been handed on could be kept from hiding the others of its part.
+Commit 2e1acee3, which the tester's build lacked, had already fixed it. A holder hands on no end once it has counted anything, so a replica gets its own end back only while that is still the true one.
 
 ## Test
 
-`tests/open/cases/moves/own_end_comes_back.py` is expected to fail.
+`Handover.HandsOnNoEndOnceItHasCountedThoughThatIsOfAnotherSocket`. The tester's script counts each of its eight batches once.

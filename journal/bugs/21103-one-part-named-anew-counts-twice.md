@@ -1,6 +1,6 @@
 # 21103. A move still counts twice if only some of a router's domains are named for each collector
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ One NetFlow probe of a router sent the same datagrams to both replicas, and anot
 
 ## Fix
 
-None. A part with no end could be left out for as long as any recent end has not come.
+A part with no end is left out, and reported, until 2 s after the latest end that has not come. In the tester's script, that left out 179 of the second probe's 999 packets.
 
 ## Test
 
-`tests/open/cases/moves/one_part_named_anew.py` is expected to fail.
+`Handover.APartWithNoEndWaitsForAnEndThatHasNotComeThoughAnotherHas`.

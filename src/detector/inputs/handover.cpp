@@ -88,7 +88,6 @@ Handover::End* Handover::end_like(const Arrived& datagram) {
 
 void Handover::meet(End& end, const Arrived& datagram) {
   end.came = end.came.value_or(datagram.time);
-  has_met_ = true;
   // The old owner may have taken one stream for two, as it does one that comes by two ways. The later end holds.
   Stream& stream = streams_[datagram.stream];
   if (stream.end == nullptr || (stream.end != &end && !precedes(end.last.mark, stream.end->last.mark))) {
@@ -106,13 +105,22 @@ Fate Handover::fate_of(const Arrived& datagram) {
   const Time time = datagram.time;
   const std::span<End> ends = ends_for(datagram);
   if (ends.empty()) {
-    // Unless an end has come, the router may name its parts anew for each collector.
-    return time < (has_met_ || same_datagrams_ ? since_ : last_there_) + kPathsDiffer ? Fate::kLeftOut : Fate::kCounted;
+    // An end that has not come may be of this part, under the name that the router gives it for another collector.
+    const auto may_be_own = [&](const End& end) { return !end.came && time < end.last.time + kPathsDiffer; };
+    const bool is_doubtful =
+        !same_datagrams_ && time < last_there_ + kPathsDiffer && std::ranges::any_of(ends_, may_be_own);
+    return is_doubtful || time < since_ + kPathsDiffer ? Fate::kLeftOut : Fate::kCounted;
   }
+  const bool is_copy =
+      datagram.mark.number != 0 && std::ranges::any_of(ends_of(datagram.mark.part), [&](const End& end) {
+        return end.last.socket != datagram.socket && is_same(datagram.mark, end.last.mark);
+      });
   End* const same = end_like(datagram);
   if (same != nullptr && datagram.mark.number != 0) {
     meet(*same, datagram);
   }
+  const bool has_own_ends = ends.front().last.socket == datagram.socket;
+  has_ways_ = has_ways_ || (is_copy && has_own_ends);
   Stream& stream = streams_[datagram.stream];
   stream.first = stream.first.value_or(datagram.mark);
   Socket& socket = sockets_.try_emplace({datagram.mark.part, datagram.socket}, Socket{datagram.mark}).first->second;
@@ -124,11 +132,13 @@ Fate Handover::fate_of(const Arrived& datagram) {
   if (time < since_) {
     return Fate::kLeftOut;
   }
+  if (is_copy) {
+    return Fate::kOthers;
+  }
   Fate fate = Fate::kCounted;
   if (stream.end != nullptr && !stream.end->is_ambiguous) {
     fate = judge_by_numbers(datagram, stream);
   } else if (!socket.passed || time <= *socket.passed + kPathsDiffer) {
-    const bool has_own_ends = ends.front().last.socket == datagram.socket;
     fate = judge_by_all(datagram, ends, has_own_ends ? socket.first : stream.first.value_or(datagram.mark));
   }
   if (fate == Fate::kCounted && !socket.passed) {
@@ -155,7 +165,7 @@ Fate Handover::judge_by_numbers(const Arrived& datagram, const Stream& stream) {
     }
     const bool is_related = other.last.time + kPathsDiffer >= end.time &&
                             (other.last.socket == end.socket || is_of_same_run(other.last, end));
-    return may_lag(datagram, other.last) && (other.came ? *other.came > datagram.time : is_related);
+    return may_lag(datagram, other.last) && (other.came > datagram.time || (is_related && (!other.came || has_ways_)));
   };
   return follows && std::ranges::none_of(ends_of(end.mark.part), may_be_later_end) ? Fate::kCounted : Fate::kLeftOut;
 }

@@ -86,8 +86,8 @@ class Handover {
   Time last_there_;
   /// The router stopped sending to the old owner before it began to send here.
   bool has_turned_ = false;
-  /// Some end has come here.
-  bool has_met_ = false;
+  /// One socket has brought another's end, so a stream may hold what the old owner counted from another.
+  bool has_ways_ = false;
   bool has_counted_ = false;
   /// By part and socket.
   std::vector<End> ends_;

@@ -617,6 +617,54 @@ TEST_F(Owners, SetsThatAnOwnerCouldNotReadAreLeftToOneReplicaAndOnlyIfTheyWereIt
   EXPECT_FALSE(nodes[0].ownership->table().holdings.front().will);
 }
 
+/// A datagram whose content and clock follow from its number. Each socket is a stream.
+Arrived numbered(std::uint64_t part, std::uint32_t socket, std::uint32_t number, Duration late = {}) {
+  return {{part, number, number, number}, Time{} + 100s + (1ms * number) + late, socket, socket};
+}
+
+std::vector<Arrived> counted_after(const Ends& ends, std::vector<Arrived> kept) {
+  std::ranges::stable_sort(kept, {}, &Arrived::time);
+  Handover handover({Time{}, kept.back().time, ends}, false, {}, kept, kept.back().time);
+  std::vector<Arrived> counted;
+  for (const Arrived& datagram : kept) {
+    if (handover.judge(datagram) == Fate::kCounted) {
+      counted.push_back(datagram);
+    }
+  }
+  return counted;
+}
+
+TEST(Handover, WhatComesByTwoWaysCountsOnlyAfterTheLaterEndWhicheverWayIsShorter) {
+  for (const std::uint32_t longer : {1, 2}) {
+    std::vector<Arrived> kept;
+    for (std::uint32_t number = 50; number <= 150; ++number) {
+      kept.push_back(numbered(0, longer, number, 20ms));
+      kept.push_back(numbered(0, 3 - longer, number));
+    }
+    const auto counted = counted_after({numbered(0, 1, 100), numbered(0, 2, 80, 20ms)}, kept);
+    EXPECT_EQ(counted.size(), 2 * 50U) << longer;
+    EXPECT_TRUE(std::ranges::all_of(counted, [](const Arrived& one) { return one.mark.number > 100; })) << longer;
+  }
+}
+
+TEST(Handover, HandsOnNoEndOnceItHasCountedThoughThatIsOfAnotherSocket) {
+  Handover handover({Time{}, Time{} + 101s, {numbered(0, 1, 100), numbered(0, 2, 100, 1s)}}, false, {}, {},
+                    Time{} + 101s);
+  Ends awaited;
+  handover.add_awaited(awaited);
+  EXPECT_EQ(awaited.size(), 2U);
+  ASSERT_EQ(handover.judge(numbered(0, 1, 5000)), Fate::kCounted);
+  awaited.clear();
+  handover.add_awaited(awaited);
+  EXPECT_THAT(awaited, testing::IsEmpty());
+}
+
+TEST(Handover, APartWithNoEndWaitsForAnEndThatHasNotComeThoughAnotherHas) {
+  const Ends ends{numbered(1, 1, 100), numbered(256, 2, 100)};
+  EXPECT_THAT(counted_after(ends, {numbered(257, 3, 99), ends[0], numbered(1, 1, 101), numbered(257, 3, 2100)}),
+              testing::ElementsAre(numbered(1, 1, 101), numbered(257, 3, 2100)));
+}
+
 TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
   const OwnerCut cut{Time(1s), Time(2s), {{{7, 8, 9, 10}, Time(3s), 11}}};
   const OwnerTable table{
