@@ -105,11 +105,7 @@ Fate Handover::fate_of(const Arrived& datagram) {
   const Time time = datagram.time;
   const std::span<End> ends = ends_for(datagram);
   if (ends.empty()) {
-    // An end that has not come may be of this part, under the name that the router gives it for another collector.
-    const auto may_be_own = [&](const End& end) { return !end.came && time < end.last.time + kPathsDiffer; };
-    const bool is_doubtful =
-        !same_datagrams_ && time < last_there_ + kPathsDiffer && std::ranges::any_of(ends_, may_be_own);
-    return is_doubtful || time < since_ + kPathsDiffer ? Fate::kLeftOut : Fate::kCounted;
+    return judge_without_end(time);
   }
   const bool is_copy =
       datagram.mark.number != 0 && std::ranges::any_of(ends_of(datagram.mark.part), [&](const End& end) {
@@ -145,6 +141,14 @@ Fate Handover::fate_of(const Arrived& datagram) {
     socket.passed = time;
   }
   return fate;
+}
+
+Fate Handover::judge_without_end(Time time) const {
+  // An end that has not come may be of this part, under the name that the router gives it for another collector.
+  const auto may_be_own = [&](const End& end) { return !end.came && time < end.last.time + kPathsDiffer; };
+  const bool is_doubtful =
+      !same_datagrams_ && time < last_there_ + kPathsDiffer && std::ranges::any_of(ends_, may_be_own);
+  return is_doubtful || time < since_ + kPathsDiffer ? Fate::kLeftOut : Fate::kCounted;
 }
 
 Fate Handover::judge_by_numbers(const Arrived& datagram, const Stream& stream) {

@@ -72,6 +72,7 @@ class Handover {
   std::span<End> ends_for(const Arrived& datagram);
   End* end_like(const Arrived& datagram);
   void meet(End& end, const Arrived& datagram);
+  [[nodiscard]] Fate judge_without_end(Time time) const;
   Fate judge_by_numbers(const Arrived& datagram, const Stream& stream);
   [[nodiscard]] Fate judge_by_all(const Arrived& datagram, std::span<const End> ends, const DatagramMark& first) const;
   /// By an end that another stream has brought.
