@@ -72,6 +72,7 @@ class Handover {
   std::span<End> ends_for(const Arrived& datagram);
   End* end_like(const Arrived& datagram);
   void meet(End& end, const Arrived& datagram);
+  [[nodiscard]] Fate judge_without_end(Time time) const;
   Fate judge_by_numbers(const Arrived& datagram, const Stream& stream);
   [[nodiscard]] Fate judge_by_all(const Arrived& datagram, std::span<const End> ends, const DatagramMark& first) const;
   /// By an end that another stream has brought.
@@ -86,8 +87,8 @@ class Handover {
   Time last_there_;
   /// The router stopped sending to the old owner before it began to send here.
   bool has_turned_ = false;
-  /// Some end has come here.
-  bool has_met_ = false;
+  /// One socket has brought another's end, so a stream may hold what the old owner counted from another.
+  bool has_ways_ = false;
   bool has_counted_ = false;
   /// By part and socket.
   std::vector<End> ends_;
