@@ -1,6 +1,7 @@
 // One replica's part in bringing the witnesses' table of owners in line with the declared routers.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -106,7 +107,8 @@ class Ownership {
   /// The latest version of the cell on which a release may have been tried.
   std::uint64_t left_at_ = 0;
   bool is_forcing_ = false;
-  bool is_lending_ = false;
+  /// owes_routers() reads it from another thread.
+  std::atomic<bool> is_lending_ = false;
   bool is_stopping_ = false;
   Duration rest_{};
 };
