@@ -55,4 +55,4 @@ So a node could keep that half of P4 only by calling itself stale whenever any s
 
 ## Test
 
-`FreshnessWithUpdates.WhatAStalledSwitchGaveOnlyToTheWitnessesMakesAnswersStaleWhileTheirDisksSync` failed with all three of its seeds before the fix. The mutant `unsynced_ignored` takes the rule away.
+`FreshnessRules.WhatAStalledSwitchGaveOnlyToTheWitnessesMakesAnswersStaleWhileTheirDisksSync` failed with all three of its seeds before the fix. The mutant `unsynced_ignored` takes the rule away. The new rule also covers the test that used to catch the mutant `fresh_while_updates_wait`, so that now has one in which no witness gets the update.

@@ -298,20 +298,30 @@ TEST_P(FreshnessRules, PublishersAreHeardThroughRepairsAloneWhenTheirSwitchIsOut
   EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, 100ms));
 }
 
-TEST(FreshnessWithUpdates, WhatAStalledSwitchGaveOnlyToTheWitnessesMakesAnswersStaleWhileTheirDisksSync) {
-  for (const std::uint64_t seed : {2, 4, 6}) {
-    Plan plan = small_plan(3);
-    plan.seed = seed;
-    Script sim(std::move(plan));
-    sim.fabric.drop(to({kR0}) & counts());
-    for (const NodeId witness : {kW0, kW1, kW2}) {
-      sim.stall(witness, 18ms);
-    }
-    sim.hosts.replica(kR1).publish({kKey, kCounts});
-    sim.run_for(24ms);
-    EXPECT_EQ(sim.total(kR0), Counts{});
-    EXPECT_FALSE(sim.fresh(kR0));
+Plan with_updates(std::uint64_t seed) {
+  Plan plan = small_plan(3);
+  plan.seed = seed;
+  return plan;
+}
+
+TEST_P(FreshnessRules, WhatAStalledSwitchGaveOnlyToTheWitnessesMakesAnswersStaleWhileTheirDisksSync) {
+  Script sim(with_updates(GetParam()));
+  sim.fabric.drop(to({kR0}) & counts());
+  for (const NodeId witness : {kW0, kW1, kW2}) {
+    sim.stall(witness, 18ms);
   }
+  sim.hosts.replica(kR1).publish({kKey, kCounts});
+  sim.run_for(24ms);
+  EXPECT_EQ(sim.total(kR0), Counts{});
+  require_stale_for(sim, 5ms);
+}
+
+TEST_P(FreshnessRules, WhatAStalledSwitchGaveToNoWitnessMakesTheAnswersOfThoseWhoHaveItStale) {
+  Script sim(with_updates(GetParam()));
+  sim.fabric.drop(to({kW0, kW1, kW2}) & counts());
+  sim.hosts.replica(kR1).publish({kKey, kCounts});
+  sim.run_for(24ms);
+  require_stale_for(sim, 50ms);
 }
 
 TEST_P(FreshnessRules, AnOldHoleMakesAnswersStaleUntilItsPublisherIsGone) {

@@ -295,6 +295,8 @@ TEST_P(RegisterRules, AChangeIsDoneOnlyOnTwoDisks) {
   for (const NodeId witness : {kW0, kW1, kW2}) {
     sim.stall(witness, 1h);
   }
+  // A crash may leave a write that was under way, so the change must wait behind another.
+  sim.publish(kR1);
   EXPECT_FALSE(sim.call(0, 8, 100ms));
   for (const NodeId witness : {kW0, kW1, kW2}) {
     sim.hosts.back_up(witness);

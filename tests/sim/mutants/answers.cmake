@@ -22,7 +22,8 @@ mutant(one_disk_proves WithAWitnessUnheardEitherOtherDiskMayHaveWhatIsSaved P4 e
 edit(one_disk_proves exact/repair/proof.cpp "covered_unsynced_.of_two()" "covered_unsynced_.of_any()")
 mutant(fresh_while_disks_stall AnswersAreStaleWhileStampedUpdatesWaitForTheDisks P4 exact/serving/server.cpp
        "std::clamp(stamped + sums::kSavingAllowed, just_stale, proof.proven())" "proof.proven()")
-mutant(fresh_while_updates_wait ATakerOfUpdatesIsStaleWhileAStampedUpdateWaitsForTheDisks P4 exact/repair/proof.cpp
+mutant(fresh_while_updates_wait WhatAStalledSwitchGaveToNoWitnessMakesTheAnswersOfThoseWhoHaveItStale P4
+       exact/repair/proof.cpp
        "waiting_.empty() ? kNever : oldest_.front().stamped" "kNever")
 
 # Missing publishers.
