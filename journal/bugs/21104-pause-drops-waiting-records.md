@@ -1,6 +1,6 @@
 # 21104. After a move, a short pause of the router makes the old owner give up the records that wait for a template
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,8 +17,11 @@ Of 910 packets 711 counted, and 199 sets were reported as given up. It showed in
 
 ## Fix
 
-None. The old owner could keep the sets that the holder did not find.
+The old owner cannot tell a pause from a router that has left, so it still offers its sets, but now keeps them unread. After its search, the holder answers in the table of owners with the names that it did not find, and the old owner lets those wait again. Records that have no name are never counted elsewhere, so they just go on waiting.
+An answer is a bequest of no sets, so the table's format is the same. A holder that finds a bequest at its first look gives none, since its earlier life may have counted the sets.
+
+The holder still reports the sets that it did not find, as "up to" so many, even if the old owner counts them later. To keep them unreported for the hour would have undone [16404](16404-move-strands-waiting-records.md).
 
 ## Test
 
-`tests/open/cases/moves/pause_drops_waiting_records.py` is expected to fail.
+`test_the_old_owner_counts_that_rest_if_the_router_had_only_paused`, in tests/cluster/test_unread_records.py. The first script passes.

@@ -1,6 +1,6 @@
 # 21105. A standby that is cut off during its owner's clean stop drops the router's traffic, and reports none of it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,8 +17,8 @@ A standby keeps its backlog only after it has itself stood still, in `ExporterGa
 
 ## Fix
 
-None. A standby could also begin to keep datagrams when the witnesses have not answered for a second or two.
+A standby also keeps what comes once the witnesses have not answered it for 2 s. An owner that stops waits 5 s for its standby before it makes its cut alone, so the cut falls among the kept datagrams, and nothing is lost. The cost is that a standby holds counts through an outage of the witnesses, in the same bounded room as an owner.
 
 ## Test
 
-`tests/open/cases/moves/cut_off_standby_loses.py` is expected to fail.
+`AStandbyThatIsCutOffThroughTheStopLosesNothing`. The first script passes.

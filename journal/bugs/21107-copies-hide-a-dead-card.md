@@ -1,6 +1,6 @@
 # 21107. A dead line card is not reported if its router sends copies from a second address
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -14,12 +14,12 @@ In eleven shorter runs, five had no report and `full` detection, and six had the
 ## Cause
 
 It was read in the code. `FlowSenders::note` sets `began` at every copy, so the living card's second address always looks like a sender that has just begun. `sweep` takes it for the dead card's successor, though its domain differs.
-That does not explain why the report sometimes stands for some seconds first.
 
 ## Fix
 
-None. A sender of copies could take the place only of the sender whose records it has copied.
+Senders that bring the same records now share a *kin*, which the memory of copies passes from the first to the second. A sender that stops is excused by a living one of its kin, if either brought a copy until then. A copy no longer makes its sender look new.
+Nor does it reset the count that shows a sender to be busy. With two ways that take turns to be first, that had kept both from ever being missed.
 
 ## Test
 
-`tests/open/cases/moves/copies_hide_dead_card.py` is expected to fail.
+`SeveralSenders.CopiesOfOneCardDoNotHideAnotherWhicheverWayIsFirst`. The first script passes.

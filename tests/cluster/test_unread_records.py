@@ -86,6 +86,18 @@ def test_after_a_move_the_new_owner_counts_those_that_it_has_had_and_reports_the
     eventually(lambda: site.replicas[2].metric("ipfix_without_template") == 7)
 
 
+def test_the_old_owner_counts_that_rest_if_the_router_had_only_paused(site: Site) -> None:  # noqa: F811
+    with sender() as out:
+        flows = Flows(site, out)
+        flows.send(7, 1)
+        flows.send(30, 1, 2)
+        site.apply(exporter_table(2, sends="flows", sampling=1, timeout_ms=1000), kind="ipfix")
+        eventually(lambda: flows.send(1, 1, 2) or site.replicas[2].metric("traffic_matched"))
+        eventually(lambda: site.replicas[2].metric("ipfix_without_template") == 7)
+        flows.post(template(257), 1, 2)
+    flows.await_total()
+
+
 def test_with_no_standby_the_next_life_reports_them(site: Site) -> None:  # noqa: F811
     with sender() as out:
         flows = Flows(site, out)

@@ -21,7 +21,7 @@ struct UnreadSet {
 struct Bequest {
   /// A Unix time, which tells it from others.
   Time made;
-  /// With those that have no name.
+  /// With those that have no name. It is 0 in the holder's *answer*, which names the sets that it will never count.
   std::uint64_t sets = 0;
   std::multiset<std::uint64_t> names;
   friend bool operator==(const Bequest&, const Bequest&) = default;
@@ -39,6 +39,14 @@ struct Estate {
   Bequest inherited;
   /// What is left of that is then lost.
   Time sought_until;
+  /// It has seen the table before, so no earlier life of this replica can have gone by a bequest that comes now.
+  bool has_looked = false;
+  bool owes_answer = false;
+  /// It stands in the table for a while.
+  std::optional<Bequest> answer;
+  /// When it made its latest bequest, and the latest answer that it has had.
+  Time left;
+  Bequest returned;
 };
 
 }  // namespace tallycast::detector

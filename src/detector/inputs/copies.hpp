@@ -75,6 +75,7 @@ class Remembered {
 /// By which way a sample or record came, with what uptime, and when.
 struct CopyStamp {
   std::uint32_t way = 0;
+  /// A flow record has none, and has the kin of its sender here.
   std::uint32_t uptime_ms = 0;
   Time arrived;
 };

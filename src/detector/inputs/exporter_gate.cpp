@@ -20,6 +20,9 @@ constexpr std::size_t kLeastRemembered = 100'000;
 constexpr std::size_t kMostStrangers = 4096;
 /// Longer than routers leave between two batches.
 constexpr Duration kStrangerShown = 70s;
+constexpr Duration kAnswerStands = 60s;
+/// An owner that stops waits longer than this for its standby, before it makes its cut alone.
+constexpr Duration kStandbyTrusts = 2s;
 constexpr Duration kPause = 1s;
 /// The witnesses have this long to answer before a replica flags by the declaration alone.
 constexpr Duration kPatience = 500ms;
@@ -136,10 +139,18 @@ void ExporterGate::force(Time asked) {
 void ExporterGate::give_up() { decide(holds_counts() ? Fate::kLeftOut : Fate::kOthers); }
 
 std::uint64_t ExporterGate::end_search(Time now) {
-  if (estate.inherited.sets == 0 || now < estate.sought_until) {
+  if (now < estate.sought_until) {
     return 0;
   }
-  estate.inherited.names.clear();
+  auto unfound = std::exchange(estate.inherited.names, {});
+  if (std::exchange(estate.owes_answer, false)) {
+    estate.answer = Bequest{.made = estate.inherited.made, .names = std::move(unfound)};
+  } else if (now > estate.sought_until + kAnswerStands) {
+    estate.answer.reset();
+  }
+  if (estate.inherited.sets == 0) {
+    return 0;
+  }
   standing_.lost = now;
   return standing_.lost_sets = std::exchange(estate.inherited.sets, 0);
 }
@@ -240,9 +251,12 @@ void ExporterGates::note_running(Time now) {
   if (now - swept_ >= kSweepInterval) {
     swept_ = now;
     std::erase_if(strangers_, [now](const auto& stranger) { return now - stranger.second.heard > kStrangerShown; });
-    for (ExporterGate& gate : gates_) {
+    each([&](const Router& router, ExporterGate& gate) {
       lost_sets += gate.end_search(now);
-    }
+      if (router.standby == self_ && now - gate.standing().confirmed > kStandbyTrusts) {
+        gate.doubt();
+      }
+    });
     for (RouterCopies& copies : std::views::values(copies_)) {
       copies.samples.sweep(now);
       copies.datagrams.sweep(now);

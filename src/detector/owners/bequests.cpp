@@ -25,8 +25,15 @@ void plan_bequests(std::uint16_t id, OwnerTable& table, const OwnerTable::Places
     }
     RouterHolding& holding = table.holdings[own.front()];
     std::optional<Will>& will = holding.will;
-    if (will && will->bequest.made == gate.estate.inherited.made) {
+    if (will &&
+        (will->bequest.made == gate.estate.inherited.made || (will->bequest.sets == 0 && holding.is_held_by(id)))) {
+      names -= will->bequest.names.size();
       will.reset();
+    }
+    if (const auto& answer = gate.estate.answer;
+        answer && !will && holding.is_held_by(id) && names + answer->names.size() <= kMostNames) {
+      names += answer->names.size();
+      will = Will{id, *answer};
     }
     if (!gate.estate.leaving || (will && will->bequest.made == gate.estate.leaving->made)) {
       return;
@@ -52,6 +59,7 @@ bool make_bequest(Estate& estate, Time unix_now) {
     }
   }
   estate.heir.reset();
+  estate.left = bequest.sets != 0 ? bequest.made : estate.left;
   estate.leaving = bequest.sets != 0 ? std::optional(std::move(bequest)) : std::nullopt;
   return estate.leaving.has_value();
 }
@@ -61,14 +69,20 @@ void inherit_bequests(std::uint16_t id, const OwnerTable& table, const OwnerTabl
   gates.each([&](const Router& router, ExporterGate& gate) {
     const std::vector<std::size_t>& found = places[gates.place_of(router)];
     const RouterHolding* const holding = found.empty() ? nullptr : &table.holdings[found.front()];
-    if (holding == nullptr || !holding->is_held_by(id) || !holding->will) {
+    const bool has_looked = std::exchange(gate.estate.has_looked, true);
+    if (holding == nullptr || !holding->will) {
       return;
     }
     const auto& [heir, bequest] = *holding->will;
-    if (Bequest& own = gate.estate.inherited; own.made != bequest.made) {
+    if (bequest.sets == 0) {
+      if (bequest.made == gate.estate.left && bequest.made != gate.estate.returned.made) {
+        gate.estate.returned = bequest;
+      }
+    } else if (Bequest& own = gate.estate.inherited; holding->is_held_by(id) && own.made != bequest.made) {
       // Only one replica may go by the names, and the first may have done so.
       own = {bequest.made, own.sets + bequest.sets, heir == id ? bequest.names : decltype(bequest.names)()};
       gate.estate.sought_until = now + kSearchTakes;
+      gate.estate.owes_answer = has_looked && heir == id;
     }
   });
 }

@@ -106,8 +106,11 @@ void FlowExporter::count(const FlowMessage& message, const RouterDatagram& deliv
     return;
   }
   traffic_.beat(now);
-  bool is_copy = copies.datagrams.exchange(hash, 0, now).has_value();
-  if (is_copy) {
+  const FlowSenders::Name sender{address, flows.origin.session->id, header.domain, port};
+  const FlowSenders::Kin kin = counter_->senders().kin_of(sender);
+  std::optional<FlowSenders::Kin> copied;
+  if (const auto first = copies.datagrams.exchange(hash, kin, now)) {
+    copied = static_cast<FlowSenders::Kin>(*first);
     copies.has_shown = true;
     ++tally.counters().flow_duplicates;
   } else {
@@ -122,15 +125,16 @@ void FlowExporter::count(const FlowMessage& message, const RouterDatagram& deliv
       keep_spare(message, {.origin = flows.origin, .came = delivery.arrival, .name = name},
                  delivery.ticket.may_inherit);
     }
-    is_copy = count_or_keep(
+    copied = count_or_keep(
         flows,
         {.origin = flows.origin,
          .came = delivery.arrival,
          .ticket = counter_->checked(delivery.ticket, copies, now),
-         .name = name},
+         .name = name,
+         .kin = kin},
         [&](const FlowRecord& record) { return date(record, sent, domain, now); }, now, tally);
   }
-  counter_->senders().note({address, flows.origin.session->id, header.domain, port}, is_copy, patience(), now);
+  counter_->senders().note(sender, copied, patience(), now);
   domain.previous_ms = clock_ms;
 }
 
@@ -154,27 +158,30 @@ bool FlowExporter::lacks_rate(const FlowRecord& record) const {
          !declared().multiplied && (least > 1 || record.sampler.value_or(0) != 0);
 }
 
-bool FlowExporter::has_come(const FlowRecord& record, Time came, RouterCopies& copies, Time now) const {
+std::optional<FlowSenders::Kin> FlowExporter::first_to_bring(const FlowRecord& record, const Waiting& from,
+                                                             RouterCopies& copies, Time now) const {
   const std::uint64_t hash = absl::HashOf(record.hash, record.is_reverse);
-  const CopyStamp own{.way = static_cast<std::uint32_t>(absl::HashOf(this)), .arrived = came};
+  const CopyStamp own{
+      .way = static_cast<std::uint32_t>(absl::HashOf(this)), .uptime_ms = from.kin, .arrived = from.came};
   const CopyStamp first = copies.samples.exchange(hash, own, now).value_or(own);
-  const bool is_copy = first.way != own.way && std::chrono::abs(came - first.arrived) < kCopiesApart;
-  if (is_copy) {
-    copies.samples.exchange(hash, first, now);
-    copies.has_shown = true;
+  if (first.way == own.way || std::chrono::abs(own.arrived - first.arrived) >= kCopiesApart) {
+    return std::nullopt;
   }
-  return is_copy;
+  copies.samples.exchange(hash, first, now);
+  copies.has_shown = true;
+  return first.uptime_ms;
 }
 
-bool FlowExporter::count_or_keep(const DecodedFlows& flows, Waiting waiting,
-                                 const std::function<Dating(const FlowRecord&)>& date_of, Time now,
-                                 TrafficTally& tally) {
+std::optional<FlowSenders::Kin> FlowExporter::count_or_keep(const DecodedFlows& flows, Waiting waiting,
+                                                            const std::function<Dating(const FlowRecord&)>& date_of,
+                                                            Time now, TrafficTally& tally) {
   RouterCopies* const copies = router_->senders.size() > 1 ? &tally.gates().copies_of(*router_) : nullptr;
-  bool has_copies = false;
+  std::optional<FlowSenders::Kin> copied;
   for (const FlowRecord& record : flows.records) {
     const bool is_first = record.counted_at == 0;
-    if (is_first && copies != nullptr && has_come(record, waiting.came, *copies, now)) {
-      has_copies = true;
+    if (const auto first =
+            is_first && copies != nullptr ? first_to_bring(record, waiting, *copies, now) : std::nullopt) {
+      copied = first;
       continue;
     }
     const bool waits = lacks_rate(record);
@@ -186,20 +193,20 @@ bool FlowExporter::count_or_keep(const DecodedFlows& flows, Waiting waiting,
       lacks_rate_.note(waiting.came);
     }
   }
-  tally.counters().flow_duplicates += has_copies ? 1 : 0;
+  tally.counters().flow_duplicates += copied ? 1 : 0;
   for (const FlowSet& set : flows.unread) {
     waiting.sets.emplace_back(set.template_id, std::vector(set.records.begin(), set.records.end()));
     lacks_template_.note(waiting.came);
   }
-  if (waiting.sets.empty() && waiting.records.empty()) {
-    return has_copies;
+  if (waiting.sets.empty() && waiting.records.empty() && waiting.offered.empty()) {
+    return copied;
   }
   if (waiting_quota_.take(waiting.bytes())) {
     waiting_.push_back(std::move(waiting));
   } else {
     give_up(waiting, tally);
   }
-  return has_copies;
+  return copied;
 }
 
 Dating FlowExporter::date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now) {
@@ -243,8 +250,10 @@ Dating FlowExporter::date(const FlowRecord& record, const ExporterClock::Timing&
 
 std::size_t FlowExporter::Waiting::bytes() const {
   std::size_t sum = sizeof *this + (records.capacity() * sizeof(FlowRecord));
-  for (const auto& set : sets) {
-    sum += (2 * sizeof set) + set.second.size();
+  for (const Sets* const some : {&sets, &offered}) {
+    for (const auto& set : *some) {
+      sum += (2 * sizeof set) + set.second.size();
+    }
   }
   return sum;
 }
@@ -292,25 +301,46 @@ void FlowExporter::inherit(Bequest& bequest, Time now, TrafficTally& tally) {
 
 void FlowExporter::close(TrafficTally& tally) {
   ExporterGate* const gate = tally.gates().gate_of(router_->name);
-  Estate* const estate = gate != nullptr ? &gate->estate : nullptr;
-  for (; estate != nullptr && !waiting_.empty(); waiting_.pop_front()) {
-    const Waiting& waiting = waiting_.front();
-    waiting_quota_.give(waiting.bytes());
+  if (gate == nullptr) {
+    return;
+  }
+  // Another address of the router may have brought the same records, which have then counted.
+  const bool has_names = router_->senders.size() == 1;
+  for (Waiting& waiting : std::ranges::subrange(first_not_left(), waiting_.end())) {
+    waiting.is_left = true;
     for (const std::uint16_t template_id : std::views::keys(waiting.sets)) {
-      // Another address of the router may have brought the same records, which have then counted.
-      const auto name = router_->senders.size() == 1 ? std::optional(waiting.name_of(template_id)) : std::nullopt;
-      estate->unread.push_back({waiting.ticket, name});
+      gate->estate.unread.push_back(
+          {waiting.ticket, has_names ? std::optional(waiting.name_of(template_id)) : std::nullopt});
     }
     if (!waiting.records.empty()) {
-      estate->unread.push_back({waiting.ticket});
+      gate->estate.unread.push_back({waiting.ticket});
+    }
+    if (has_names && waiting.ticket.present_fate() != Fate::kOthers) {
+      waiting.offered.swap(waiting.sets);
     }
   }
+}
+
+void FlowExporter::take_back(Bequest& answer) {
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    waiting_quota_.give(waiting.bytes());
+    for (auto& set : std::exchange(waiting.offered, {})) {
+      if (answer.names.extract(waiting.name_of(set.first))) {
+        waiting.sets.push_back(std::move(set));
+      }
+    }
+    if (waiting_quota_.take(waiting.bytes())) {
+      waiting_.push_back(std::move(waiting));
+    }
+  }
+  // Their template may have come meanwhile.
+  tried_ = {};
 }
 
 void FlowExporter::give_up(const Waiting& waiting, TrafficTally& tally) const {
   // Its router may have moved since this replica undertook to count it.
   if (const std::optional<Fate> fate = waiting.ticket.present_fate();
-      fate ? fate != Fate::kOthers : counter_->is_own()) {
+      !waiting.is_left && (fate ? fate != Fate::kOthers : counter_->is_own())) {
     tally.counters().without_template += waiting.sets.size();
     tally.counters().without_rate += waiting.records.size();
   }
@@ -344,7 +374,10 @@ void FlowExporter::follow_estate(Time now, TrafficTally& tally) {
   if (gate != nullptr && !gate->estate.inherited.names.empty()) {
     inherit(gate->estate.inherited, now, tally);
   }
-  // The router has gone to another replica, and no template will come here.
+  if (gate != nullptr && std::exchange(answered_, gate->estate.returned.made) != gate->estate.returned.made) {
+    take_back(gate->estate.returned);
+  }
+  // The router has gone to another replica, and may send no template here.
   if (gate != nullptr && gate->state() == ExporterGate::State::kOthers &&
       datagrams_.quiet_for(now) > router_->silent_after) {
     close(tally);
@@ -379,7 +412,8 @@ void FlowExporter::sweep(Time now, TrafficTally& tally) {
     waiting_quota_.give(waiting_.front().bytes());
     give_up(waiting_.front(), tally);
   }
-  if (!waiting_.empty() && (counter_->is_own() || waiting_.front().ticket.present_fate() == Fate::kCounted)) {
+  if (const auto first = first_not_left();
+      first != waiting_.end() && (counter_->is_own() || first->ticket.present_fate() == Fate::kCounted)) {
     tally.gates().note_waiting(now);
   }
   if (const std::pair state(decoder_.revision(), declared().sampling); std::exchange(tried_, state) == state) {

@@ -1,6 +1,7 @@
 // Decodes and dates what one address of a router sends as IPFIX or NetFlow. It has no I/O and no clock.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -42,7 +43,7 @@ class FlowExporter {
   void count(const FlowMessage& message, const RouterDatagram& delivery, Time now, TrafficTally& tally);
   /// Counts the records that need wait no longer, and gives up on what is overdue.
   void sweep(Time now, TrafficTally& tally);
-  /// No more datagrams will come, so what still waits goes to the router's estate.
+  /// No more datagrams may come, so what still waits goes to the router's estate.
   void close(TrafficTally& tally);
 
   /// `name` begins each sentence.
@@ -61,13 +62,20 @@ class FlowExporter {
 
   /// The part of a datagram that lacks a template or a rate.
   struct Waiting {
+    using Sets = std::vector<std::pair<std::uint16_t, std::vector<std::uint8_t>>>;
+
     FlowOrigin origin;
-    std::vector<std::pair<std::uint16_t, std::vector<std::uint8_t>>> sets;
+    Sets sets;
     std::vector<FlowRecord> records;
     Time came;
     DatagramTicket ticket;
     /// Of its datagram.
     std::uint64_t name = 0;
+    FlowSenders::Kin kin = 0;
+    /// It has gone to the router's estate, which reports what nobody finds. It still counts if it can be read later.
+    bool is_left = false;
+    /// The router's holder may count these, so they are not read unless it says that it has not had them.
+    Sets offered;
 
     /// As in UnreadSet.
     [[nodiscard]] std::uint64_t name_of(std::uint16_t template_id) const;
@@ -81,11 +89,13 @@ class FlowExporter {
   /// Whether only the router's options can say which of the declared rates the record has.
   [[nodiscard]] bool lacks_rate(const FlowRecord& record) const;
   /// Counts the records. Those that lack a rate count at the least for now, and are kept with the unread sets if there
-  /// is room. True if another address had brought some.
-  bool count_or_keep(const DecodedFlows& flows, Waiting waiting,
-                     const std::function<Dating(const FlowRecord&)>& date_of, Time now, TrafficTally& tally);
-  /// True if another address of the router has brought the very same record.
-  bool has_come(const FlowRecord& record, Time came, RouterCopies& copies, Time now) const;
+  /// is room. Gives the kin of a sender at another address that had brought some.
+  std::optional<FlowSenders::Kin> count_or_keep(const DecodedFlows& flows, Waiting waiting,
+                                                const std::function<Dating(const FlowRecord&)>& date_of, Time now,
+                                                TrafficTally& tally);
+  /// That of a sender at another address of the router, if it has brought the very same record.
+  std::optional<FlowSenders::Kin> first_to_bring(const FlowRecord& record, const Waiting& from, RouterCopies& copies,
+                                                 Time now) const;
   Dating date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now);
   /// `is_likely_heir` says that it may take the last of the room.
   void keep_spare(const FlowMessage& message, Waiting spare, bool is_likely_heir);
@@ -93,6 +103,10 @@ class FlowExporter {
   std::size_t drop_spare();
   /// Counts the spare sets that the bequest names, and takes them out of it.
   void inherit(Bequest& bequest, Time now, TrafficTally& tally);
+  /// Takes back the offered sets that the holder's answer names, and drops the others.
+  void take_back(Bequest& answer);
+  /// Those that are left come first.
+  std::deque<Waiting>::iterator first_not_left() { return std::ranges::partition_point(waiting_, &Waiting::is_left); }
   void follow_estate(Time now, TrafficTally& tally);
   void retry(Waiting waiting, Time now, TrafficTally& tally);
   void give_up(const Waiting& waiting, TrafficTally& tally) const;
@@ -119,6 +133,8 @@ class FlowExporter {
   /// Oldest first.
   std::deque<Waiting> waiting_;
   Quota waiting_quota_;
+  /// The latest answer that it has taken, by when its bequest was made.
+  Time answered_;
   /// The latest datagrams, oldest first, in case their holder cannot read them and leaves them to this replica.
   std::deque<Waiting> spares_;
   Quota spare_quota_;

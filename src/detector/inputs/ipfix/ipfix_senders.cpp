@@ -1,8 +1,11 @@
 #include "detector/inputs/ipfix/ipfix_senders.hpp"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <chrono>
 #include <iterator>
+#include <ranges>
 
 #include "detector/inputs/sequence_numbers.hpp"
 
@@ -18,6 +21,10 @@ bool has_paused(const Pulse& traffic, Duration patience, Time now) {
   return traffic.overdue(now) && traffic.quiet_for(now) > patience;
 }
 
+FlowSenders::Kin first_kin(const FlowSenders::Name& name) {
+  return static_cast<FlowSenders::Kin>(absl::HashOf(name.address.high, name.address.low, name.session));
+}
+
 }  // namespace
 
 bool FlowSenders::One::was_busy(Time now) const {
@@ -25,16 +32,26 @@ bool FlowSenders::One::was_busy(Time now) const {
          traffic.quiet_for(now) < kPartRemembered;
 }
 
-void FlowSenders::note(const Name& name, bool is_copy, Duration patience, Time now) {
+FlowSenders::Kin FlowSenders::kin_of(const Name& name) const {
+  const auto found = all_.find({name.address, name.session});
+  return found != all_.end() ? found->second.kin : first_kin(name);
+}
+
+void FlowSenders::note(const Name& name, std::optional<Kin> copied, Duration patience, Time now) {
   traffic_.beat(now);
   if (all_.size() == kMostSenders && !all_.contains({name.address, name.session})) {
     return;
   }
   One& one = all_[{name.address, name.session}];
-  if (is_copy || !one.traffic.beaten()) {
+  if (!one.traffic.beaten()) {
     one.began = newest_ = now;
+    one.kin = first_kin(name);
   }
-  one.steady = is_copy || has_paused(one.traffic, patience, now) ? 0 : one.steady + 1;
+  if (copied) {
+    one.copied = newest_ = now;
+    one.kin = *copied;
+  }
+  one.steady = has_paused(one.traffic, patience, now) ? 0 : one.steady + 1;
   one.traffic.beat(now);
   one.name = name;
 }
@@ -42,14 +59,20 @@ void FlowSenders::note(const Name& name, bool is_copy, Duration patience, Time n
 void FlowSenders::sweep(const Address& address, Duration patience, Time now) {
   const auto is_replaced = [&](const One& old) {
     const Time since = now - old.traffic.quiet_for(now) - kSuccessorOverlaps;
-    const auto next =
-        newest_ < since ? all_.end()
-                        : std::ranges::find_if(
-                              all_,
-                              [&](const auto& entry) {
-                                return entry.second.began >= since && !has_paused(entry.second.traffic, patience, now);
-                              });
-    return next != all_.end() && std::exchange(next->second.began, std::nullopt);
+    if (newest_ < since) {
+      return false;
+    }
+    One* successor = nullptr;
+    for (One& other : std::views::values(all_)) {
+      if (has_paused(other.traffic, patience, now)) {
+        continue;
+      }
+      if (other.kin == old.kin && std::max(other.copied, old.copied) >= since) {
+        return true;
+      }
+      successor = successor == nullptr && other.began >= since ? &other : successor;
+    }
+    return successor != nullptr && std::exchange(successor->began, std::nullopt);
   };
   for (auto next = all_.lower_bound({address, 0}); next != all_.end() && next->first.first == address;) {
     const One& one = next->second;

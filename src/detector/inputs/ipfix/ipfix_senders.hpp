@@ -23,8 +23,12 @@ class FlowSenders {
     std::uint16_t port = 0;
   };
 
-  /// For each datagram with traffic. `is_copy` says that another sender has brought some of that.
-  void note(const Name& name, bool is_copy, Duration patience, Time now);
+  /// Senders that bring the same records have the same.
+  using Kin = std::uint32_t;
+
+  [[nodiscard]] Kin kin_of(const Name& name) const;
+  /// For each datagram with traffic. `copied` is of another sender that has brought some of that.
+  void note(const Name& name, std::optional<Kin> copied, Duration patience, Time now);
   /// Forgets those of this address whose place another has taken, or that nobody would miss.
   void sweep(const Address& address, Duration patience, Time now);
   /// One at this address. There is none while the whole router is silent.
@@ -34,16 +38,20 @@ class FlowSenders {
   struct One {
     Name name;
     Pulse traffic;
-    /// So many of its datagrams have come with no long pause, and no copy among them.
+    /// So many of its datagrams have come with no long pause.
     std::uint64_t steady = 0;
-    /// When it began to bring traffic of its own. Absent once it has taken another's place.
+    /// Absent once it has taken another's place.
     std::optional<Time> began;
+    Kin kin = 0;
+    /// When it last brought a copy.
+    std::optional<Time> copied;
 
     [[nodiscard]] bool was_busy(Time now) const;
   };
 
   std::map<std::pair<Address, std::uint64_t>, One> all_;
   Pulse traffic_;
+  /// The latest beginning or copy.
   Time newest_;
 };
 

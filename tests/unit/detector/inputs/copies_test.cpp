@@ -135,5 +135,26 @@ TEST_F(SeveralSenders, ButNotOneOfTwoWaysThatBringTheSameRecords) {
   EXPECT_THAT(play({}, true, true), testing::IsEmpty());
 }
 
+TEST_F(SeveralSenders, CopiesOfOneCardDoNotHideAnotherWhicheverWayIsFirst) {
+  std::array<FlowRouter, 2> cards{FlowRouter{.domain = 1}, FlowRouter{.domain = 2}};
+  const auto run = [&](std::size_t living) {
+    for (int nth = 0; nth < 40; ++nth) {
+      now += 1s;
+      for (std::size_t card = 0; card < living; ++card) {
+        const Buffer bytes = cards.at(card).datagram(now, {cards.at(card).templates(), flow(card + 1)});
+        nth % 2 == 0 ? take(bytes, now) : take_at(second, bytes, now);
+        nth % 2 == 0 ? take_at(second, bytes, now) : take(bytes, now);
+      }
+      second.sweep(now, meter.tally());
+      sweep(now);
+    }
+    return troubles(now);
+  };
+  const auto is_silent = testing::Contains(testing::Field(&InputTrouble::cause, "ipfix_silent"));
+  EXPECT_THAT(run(2), testing::Not(is_silent));
+  EXPECT_THAT(run(1), is_silent);
+  EXPECT_THAT(run(2), testing::Not(is_silent));
+}
+
 }  // namespace
 }  // namespace tallycast::detector
