@@ -1164,9 +1164,13 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16002 | [After an overload, a taker's totals stand still and short for seconds](16002-overloaded-taker-stands-still.md) | open |
 | 16003 | [After a cut of four seconds, a region's totals take three to five seconds to converge](16003-region-converges-slowly.md) | open |
 | 16004 | [The benchmark calls totals wrong while their replica fetches a snapshot](16004-bench-calls-late-totals-wrong.md) | fixed |
+| 16102 | [An unban that is in force does not stop policing](16102-unban-in-force-is-still-policed.md) | fixed |
+| 16103 | [Policing cannot be turned on while the witnesses are down](16103-policing-waits-for-witnesses.md) | fixed |
+| 16104 | [A replica that restarts while another shard is down polices nothing](16104-other-shard-stops-policing.md) | fixed |
 | 16105 | [An sFlow router hid the captured floods of its replica](16105-router-hides-captured-floods.md) | fixed |
 | 16106 | [Without the way to one of two switches, no alert or ban ended](16106-all-lists-take-one-switch.md) | fixed |
 | 16107 | [An ingress's restart splits one flood into two records, with no ingress missing](16107-restart-of-an-ingress-splits-a-record.md) | fixed |
+| 16108 | [A flood that enters 25 ms from the switches is not policed](16108-far-ingress-is-never-policed.md) | fixed |
 | 16109 | [After an `apply` during an outage, no flood was flagged for 2 s more](16109-revision-in-outage-delays-flags.md) | fixed |
 | 16110 | [With sums, the last saved counts reach no replica while the witnesses are down](16110-sums-stop-without-witnesses.md) | open |
 | 16201 | [When a region lost its time server, a live alert ended and its ban was lifted](16201-unsure-clock-ends-alert.md) | fixed |
@@ -1180,6 +1184,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16303 | [`variables publish` saved all, and exited with 1](16303-saved-publish-exits-with-1.md) | fixed |
 | 16304 | [Submitting threads passed the window by gigabytes](16304-submits-pass-the-window.md) | fixed |
 | 16305 | [A revoked token's connections locked out all good tokens](16305-revoked-token-keeps-connections.md) | fixed |
+| 16306 | [`admit` lets a whole flood through if its counts have intervals](16306-policer-skips-intervals.md) | fixed |
 | 16307 | [A fresh read had a part of a publish while its replica stopped](16307-read-at-stop-splits-publish.md) | fixed |
 | 16308 | [With sums, keys that had been read stayed in memory](16308-read-keys-stay-in-memory.md) | fixed |
 | 16309 | [Bodies just under 1 MiB passed the limit on large bodies](16309-bodies-pass-their-limit.md) | fixed |
@@ -1203,12 +1208,20 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16416 | [Sampled MPLS packets in elements 316 and 317 pass for chatter](16416-labelled-samples-pass-for-chatter.md) | fixed |
 | 16417 | [A tunnel's interface and its port count everything twice](16417-tunnel-and-its-port.md) | fixed |
 | 16501 | [A flood passes whole, and another host's harmless traffic is dropped in its place](16501-harmless-host-is-policed-for-anothers-flood.md) | fixed |
+| 16502 | [Limits that overlap cost a policed host's neighbours a fifth of their traffic](16502-overlapping-limits-cost-neighbours.md) | fixed |
 | 16503 | [A flood behind MPLS passes whole, while its victim's clients are dropped](16503-labelled-flood-passes.md) | fixed |
+| 16504 | [A flood that outruns the replica's reader ends all policing at that ingress](16504-largest-flood-ends-policing.md) | fixed |
 | 16505 | [A limit with 65 ports stops the policing of every later flood](16505-long-port-list-stops-policing.md) | fixed |
+| 16506 | [Removing a limit on a kind lets the whole flood through for two seconds](16506-removed-limit-frees-flood.md) | fixed |
+| 16507 | [Among 3,000 policed hosts, a victim's clients are dropped for 125 ms after its flood](16507-many-floods-slow-policing.md) | partly fixed |
+| 16509 | [An ingress whose clock is fast goes on dropping after an unban](16509-fast-clock-ignores-unban.md) | fixed |
+| 16510 | [Adding or retiring a prefix around a policed victim drops its neighbours' packets](16510-added-prefix-costs-neighbours.md) | open |
 | 16511 | [An overloaded ingress gives wrong records of attacks, with no missing ingress](16511-overload-shortens-a-record.md) | fixed |
 | 16512 | [Two large policed sums leave no room for any later flood](16512-large-sums-fill-the-table.md) | partly fixed |
+| 16513 | [Regular pulses pass at twice the limit when there is usual traffic under them](16513-pulses-over-usual-traffic-pass.md) | fixed |
 | 16514 | [A harmless host is banned for another's flood, which is neither banned nor flagged](16514-harmless-host-is-banned-for-anothers-flood.md) | fixed |
 | 16515 | [Routers with full tables make ExaBGP lose its sessions, and every ban](16515-full-tables-reset-exabgps-sessions.md) | fixed |
+| 16516 | [A flood that keeps changing its kind passes at five times its host's limit](16516-changing-kind-passes.md) | partly fixed |
 | 16601 | [With shards, a new routing table loses the traffic of a prefix that it divides](16601-gap-between-shards.md) | fixed |
 | 16602 | [When the last shard is full, `apply --prefixes` retires prefixes and never adds their parts](16602-full-shard-half-applies.md) | fixed |
 | 16603 | [With regions, `backup` fails after a long history of prefix changes](16603-long-history-stops-backups.md) | fixed |
@@ -1220,11 +1233,15 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16701 | [With idle cores, a carpet still hides floods and halves saving](16701-carpet-hides-floods-on-idle-cores.md) | open |
 | 16702 | [The worse the hosts, the more the cluster sends to them](16702-worse-hosts-get-more-datagrams.md) | open |
 | 16703 | [On separate machines, a healthy cluster calls itself weakened nearly all the time](16703-always-weak-on-separate-machines.md) | open |
+| 16801 | [The record of a policed attack names no action](16801-record-omits-policing.md) | open |
+| 16802 | [An exempt flood shows as ended](16802-exempt-flood-shows-as-ended.md) | open |
+| 16803 | [The count of dropped packets falls when a replica restarts](16803-count-of-drops-falls.md) | open |
 | 16804 | [The record of exact published counts has a peak over the true rate](16804-record-of-published-counts-peaks-too-high.md) | fixed |
 | 16805 | [With regions, the page calls old figures current for 8 s](16805-page-stays-current-while-its-replica-stands-still.md) | fixed |
 | 16806 | [A restart of all actors splits the record of a steady flood](16806-restart-of-all-actors-splits-a-record.md) | fixed |
 | 16807 | [A sound region was called cut off, and one with no way out was called ready](16807-region-states-contradict.md) | fixed |
 | 20001 | [Under heavy jitter, a cluster's first round trips misdated traffic and raised a false flag](20001-first-round-trips-trusted.md) | fixed |
+| 20002 | [A stop reads whether routers are being lent while another thread sets that](20002-stop-races-with-lending.md) | fixed |
 | 20100 | [A replica whose thread could not start hung, and one whose thread lacked memory aborted its program](20100-start-without-thread-hangs.md) | fixed |
 | 20101 | [A program can still crash if memory runs out inside a meter or its alerts](20101-hash-tables-break-without-memory.md) | open |
 | 20102 | [A witness went on asking the witness that could not give it a snapshot](20102-witness-asks-failed-server-again.md) | fixed |
@@ -1242,8 +1259,8 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 20603 | [Under a cap of 2.5 GiB, one count to an accepted variable stops the witnesses, though 1.5 GiB is enough](20603-higher-cap-kills-witnesses.md) | fixed |
 | 20604 | [Refilling one witness makes the other two run out of memory, and saving stops](20604-refill-ends-other-witnesses.md) | fixed |
 | 20701 | [While 17 ingresses are down or blind, no ban ends anywhere](20701-other-ingresses-hold-every-ban.md) | fixed |
-| 20702 | [While a carpet moves, the script lifts no ban, not even after a confirmed unban](20702-carpet-starves-unban-scripts.md) | open |
-| 20703 | [Under a limit for hosts, `status` does not say why a flood gets no ban](20703-unbanned-host-has-no-reason.md) | open |
+| 20702 | [While a carpet moves, the script lifts no ban, not even after a confirmed unban](20702-carpet-starves-unban-scripts.md) | fixed |
+| 20703 | [Under a limit for hosts, `status` does not say why a flood gets no ban](20703-unbanned-host-has-no-reason.md) | fixed |
 | 20704 | [A lowered limit bans hosts for traffic that had ended under the old one](20704-lowered-limit-bans-past-traffic.md) | fixed |
 | 20705 | [After the actors restart, a late flow record bans a host for traffic that was allowed](20705-restart-bans-allowed-traffic.md) | fixed |
 | 20706 | [With flow records of many busy prefixes, floods are missed and no alert ends, while detection is often called full](20706-busy-table-hides-floods.md) | fixed |
@@ -1251,15 +1268,26 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 20708 | [A ban ends during its flood when the only ingress that still carries it dies](20708-sixth-ingress-holds-no-ban.md) | fixed |
 | 20709 | [Under flow records, a cut of 0.2 s ends the alert of a flood that goes on](20709-short-cut-ends-live-alert.md) | fixed |
 | 20801 | [A rehearsed restore runs the unban script for the real cluster's bans](20801-rehearsal-lifts-real-bans.md) | fixed |
-| 20802 | [After a restore, an ingress drops the packets of an exempt host](20802-restore-polices-exempt-host.md) | open |
+| 20802 | [After a restore, an ingress drops the packets of an exempt host](20802-restore-polices-exempt-host.md) | fixed |
 | 20803 | [Replacing the actors one at a time loses the packets of every past attack](20803-replaced-actors-lose-packets.md) | fixed |
 | 20804 | [Naming other actors during a flood records an attack that never was](20804-new-actors-invent-a-record.md) | fixed |
 | 20805 | [A restore splits the record of every attack that is under way](20805-restore-splits-records.md) | fixed |
 | 20806 | [Where the rules only police, the first unban fails without waiting for the actors](20806-first-unban-not-confirmed.md) | fixed |
 | 20807 | [After a restore, one dead actor keeps the bans that the others have suspended](20807-dead-actor-keeps-bans-suspended.md) | open |
-| 21001 | [After a restore, a replica is stopped or retired as if its unsaved updates were saved](21001-restore-hides-unsaved-updates.md) | open |
+| 21001 | [After a restore, a replica is stopped or retired as if its unsaved updates were saved](21001-restore-hides-unsaved-updates.md) | fixed |
 | 21002 | [A biflow's answers are lost in silence if its egress is 0](21002-biflow-with-egress-zero.md) | fixed |
 | 21003 | [A router's restart is reported as millions of lost records](21003-restart-passes-for-a-gap.md) | fixed |
 | 21004 | [A tunnel and its port still count twice if the tunnel ends at a loopback address](21004-tunnel-by-another-way-counts-twice.md) | fixed |
 | 21005 | [A replica refuses to start beside a tunnel that has none of its mirror's packets](21005-unrelated-tunnel-is-refused.md) | fixed |
-| 21006 | [A restore makes a router's old owner count what the new one has counted](21006-restore-counts-a-moved-router-twice.md) | open |
+| 21006 | [A restore makes a router's old owner count what the new one has counted](21006-restore-counts-a-moved-router-twice.md) | fixed |
+| 21101 | [A move counts twice what two of a router's addresses both bring](21101-two-ways-count-twice-at-a-move.md) | fixed |
+| 21102 | [A replica gets its own old end back, and every later move counts twice](21102-replica-gets-its-own-end-back.md) | fixed |
+| 21103 | [A move still counts twice if only some of a router's domains are named for each collector](21103-one-part-named-anew-counts-twice.md) | fixed |
+| 21104 | [After a move, a short pause of the router makes the old owner give up the records that wait for a template](21104-pause-drops-waiting-records.md) | fixed |
+| 21105 | [A standby that is cut off during its owner's clean stop drops the router's traffic, and reports none of it](21105-cut-off-standby-loses-unreported.md) | fixed |
+| 21106 | [Chunked publishes are refused at a fifth of the limit on bodies](21106-chunked-bodies-refused.md) | fixed |
+| 21107 | [A dead line card is not reported if its router sends copies from a second address](21107-copies-hide-a-dead-card.md) | fixed |
+| 21201 | [An alert ends as calm when the only ingress that still carries its flood dies](21201-last-carrier-dies-as-calm.md) | open |
+| 21202 | [An alert ends as calm when its flood's router falls silent](21202-silent-router-passes-for-calm.md) | open |
+| 21203 | [After a gap in a long window, a host's ban is lifted during its flood](21203-gap-in-long-window-lifts-ban.md) | open |
+| 21204 | [Under a moving carpet, a large flood's script waits for about a linger](21204-unbans-delay-floods-script.md) | open |
