@@ -176,6 +176,9 @@ TEST_P(SumsRules, ARestartedReplicaWaitsForAllThatWasSaved) {
   sim.finish();
 }
 
+/// It does so before it is ready, which also takes a first list of rates.
+bool serves_reads(const SumsScript& sim, NodeId replica) { return sim.hosts.replica(replica).Process::status().ready; }
+
 TEST_P(SumsRules, ARestartedReplicasFirstAnswerIsNotFromAWitnessThatLags) {
   SumsScript sim(plan(2));
   sim.fabric.drop(to({kW1}) & counts());
@@ -184,7 +187,7 @@ TEST_P(SumsRules, ARestartedReplicasFirstAnswerIsNotFromAWitnessThatLags) {
   sim.hosts.start(kR1);
   // Only the second witness answers its reads.
   sim.fabric.drop(from({kW0, kW2}) & to({kR1}) & of_kind({Kind::kReply}) &
-                  [&sim](const Packet&) { return sim.ready(kR1); });
+                  [&sim](const Packet&) { return serves_reads(sim, kR1); });
   ASSERT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 3s));
   sim.run_for(100ms);
 }
@@ -199,7 +202,7 @@ TEST_P(SumsRules, ARestartedReplicasFirstAnswerIsNotFromACurrentWitnessThatLags)
   sim.crash(kR1, Fate::kEmpty);
   sim.hosts.start(kR1);
   sim.fabric.drop(from({kW0, kW2}) & to({kR1}) & of_kind({Kind::kReply}) &
-                  [&sim](const Packet&) { return sim.ready(kR1); });
+                  [&sim](const Packet&) { return serves_reads(sim, kR1); });
   ASSERT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 3s));
   sim.run_for(100ms);
 }

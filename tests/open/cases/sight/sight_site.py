@@ -1,10 +1,6 @@
-"""The cluster of ../connectors, with a way to read how an alert has ended."""
+"""The cluster of routed_site.py, with a way to read how an alert has ended."""
 
-import sys
-from pathlib import Path
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "connectors"))
-from routed_site import CONTROL, FlowRouter, SflowRouter, Site, now, run, sleep, until  # noqa: E402, F401
+from routed_site import CONTROL, FlowRouter, SflowRouter, Site, now, run, sleep, until  # noqa: F401
 
 
 def endings(site, prefix, at):

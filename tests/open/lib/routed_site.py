@@ -14,11 +14,9 @@ import time
 import tomllib
 import traceback
 from ipaddress import ip_address
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "lib"))
-import nodes  # noqa: E402
-from nodes import BIN, now, sh, sleep, until  # noqa: E402
+import nodes
+from nodes import BIN, now, sh, sleep, until
 
 CONTROL = "--control" in sys.argv
 PREFIXES = [f"10.0.{i}.0/24" for i in range(64)] + [f"2001:db8:{i:x}::/48" for i in range(1, 64)]
