@@ -19,15 +19,16 @@ Four were stopped with totals still short, at two replicas in the mildest, and n
 
 ## Cause
 
-It is not known. The benchmark takes a cluster to be at rest once no total has changed for 1.2 s, and then counts every difference as wrong.
+The benchmark took a cluster to be at rest once no total had changed for 1.2 s, and then counted every difference as wrong.
 So the two runs fit one replica that was far behind, and applied nothing for that long. **It was not seen whether its totals were only short, or whether it would have caught up.** Either way P3's second was missed.
 
 The first `backbone` of 0.9.2 in [earlier runs](../runs/figures-0.12.0.md#on-a-quiet-host) ended alike, with takers of sums.
 
 ## Fix
 
-None. Next, keep such a cluster running after the verdict, and see what that replica's `status` says that it waits for.
+The slow recovery is not fixed. The verdict of "wrong" was the judge's own fault in a small copy, [16004](16004-bench-calls-late-totals-wrong.md), and the judge now holds each replica to a checksum of the updates in its own vector.
+[Three runs of `box-400`](../runs/figures-0.14.0.md) with that judge, on a disturbed host, ended with 233, 35 and 3.9 million totals still short, and with no mismatch. So the replicas that were checked were only behind. The check leaves out a replica that applied an update while it was being compared.
 
 ## Test
 
-None. Run `tallycast bench scenarios/box-400.toml` on 32 cores, and read the lines that begin with `totals`.
+[16002](16002-overloaded-taker-stands-still.md) has a small case. For the whole one, run `tallycast bench scenarios/box-400.toml` on 32 cores.

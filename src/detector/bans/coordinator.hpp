@@ -212,7 +212,7 @@ class Coordinator {
   [[nodiscard]] const Order* unban_of(const OutputRecord& told) const;
   void log_scripts(Time now);
   /// Each kind of run waits in a line of its own.
-  enum class ScriptLine : std::uint8_t { kFlood, kOrder, kUnban, kRetry };
+  enum class ScriptLine : std::uint8_t { kBan, kOrder, kUnban, kRetry };
   [[nodiscard]] ScriptLine line_of(const BanSubject& subject, bool on, bool is_retry) const;
   void note_cut_short(const std::set<BanSubject>& running);
   /// Adds its author and alert. `before` is what it follows, or null.

@@ -387,7 +387,7 @@ Coordinator::ScriptLine Coordinator::line_of(const BanSubject& subject, bool on,
   }
   if (on) {
     const auto ban = plan_.bans.find(subject.target);
-    return ban != plan_.bans.end() && ban->second.ordered ? kOrder : kFlood;
+    return ban != plan_.bans.end() && ban->second.ordered ? kOrder : kBan;
   }
   const OutputRecord* const told = board_.find(subject);
   return told != nullptr && unban_of(*told) != nullptr ? kOrder : kUnban;
