@@ -1164,6 +1164,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16002 | [After an overload, a taker's totals stand still and short for seconds](16002-overloaded-taker-stands-still.md) | open |
 | 16003 | [After a cut of four seconds, a region's totals take three to five seconds to converge](16003-region-converges-slowly.md) | open |
 | 16004 | [The benchmark calls totals wrong while their replica fetches a snapshot](16004-bench-calls-late-totals-wrong.md) | fixed |
+| 16101 | [A restarted actor's route outlasts a confirmed unban](16101-route-outlasts-unban.md) | same as 14405 |
 | 16102 | [An unban that is in force does not stop policing](16102-unban-in-force-is-still-policed.md) | fixed |
 | 16103 | [Policing cannot be turned on while the witnesses are down](16103-policing-waits-for-witnesses.md) | fixed |
 | 16104 | [A replica that restarts while another shard is down polices nothing](16104-other-shard-stops-policing.md) | fixed |
@@ -1180,6 +1181,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16205 | [While one ingress used another region's core, floods through its region read half their size](16205-detour-halves-regions-sum.md) | fixed |
 | 16206 | [After a gap in a long window, detection was called full while it missed floods and ended alerts](16206-gap-in-long-window.md) | fixed |
 | 16207 | [Counts that came half a second late reached no far region](16207-late-counts-miss-far-regions.md) | fixed |
+| 16301 | [One large add loses every key's counts of its tick](16301-large-add-drops-whole-tick.md) | same as 16001 |
 | 16302 | [A publish gave `TALLYCAST_ERROR`, yet much of it was saved](16302-failed-publish-is-saved.md) | fixed |
 | 16303 | [`variables publish` saved all, and exited with 1](16303-saved-publish-exits-with-1.md) | fixed |
 | 16304 | [Submitting threads passed the window by gigabytes](16304-submits-pass-the-window.md) | fixed |
@@ -1214,6 +1216,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 16505 | [A limit with 65 ports stops the policing of every later flood](16505-long-port-list-stops-policing.md) | fixed |
 | 16506 | [Removing a limit on a kind lets the whole flood through for two seconds](16506-removed-limit-frees-flood.md) | fixed |
 | 16507 | [Among 3,000 policed hosts, a victim's clients are dropped for 125 ms after its flood](16507-many-floods-slow-policing.md) | partly fixed |
+| 16508 | [An ingress that restarts while one shard is down polices nothing](16508-lost-shard-ends-policing.md) | same as 16104 |
 | 16509 | [An ingress whose clock is fast goes on dropping after an unban](16509-fast-clock-ignores-unban.md) | fixed |
 | 16510 | [Adding or retiring a prefix around a policed victim drops its neighbours' packets](16510-added-prefix-costs-neighbours.md) | open |
 | 16511 | [An overloaded ingress gives wrong records of attacks, with no missing ingress](16511-overload-shortens-a-record.md) | fixed |
