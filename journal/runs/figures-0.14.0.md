@@ -1,12 +1,95 @@
 # The figures of 0.14.0
 
-Commit 03ff59f0, of version 0.13.0, and f228599e, on the way to 0.14.0, took turns, three each, beginning with the older and with no warm-up. Later commits were not timed.
+Version 0.13.0 was compared twice with commits on the way to 0.14.0. The [first comparison](#the-first-comparison-on-a-disturbed-host) fell on a badly disturbed host, so `kestrel` and `dense-100` were [run again](#the-second-comparison-on-a-quieter-host).
+
+## What the two show together
+
+- **On the quieter host the two versions were close.** In all six turns both saved their whole load, and neither had a missed flood, a wrong total, a false fresh answer or a false flag.
+- **No run of either version met all of its `[expect]`,** in either comparison. Even on the quieter host, `kestrel` always missed its fresh share and read p99, and `dense-100` its fresh share and apply p99. One `kestrel` of the six, the newer commit's last, met the flag p99 of 20 ms.
+- **`kestrel` shows no gain or loss of speed.** The newer commit's medians of flag, read and apply times and of freshness are a little better, but lie within the older one's ranges. The waiting again fell from each turn to the next, which favours the newer commit. Its replicas took about 2 MiB more.
+- **`dense-100` was slightly less fresh in the newer commit:** 0.983 to 0.985, against 0.986 to 0.989. The p99 age of its own totals was 20 to 26 ms, against 19 to 20. The ranges do not overlap, but there are only three runs of each.
+- **Both versions missed floods on the disturbed host, some of them unreported:** 13 in the newer commit, and 56 in the older. That did not recur on the quieter host, so those misses are still unexplained, and nothing here shows that they are fixed.
+- `box-400` was not run again, and stays unsettled.
+
+## The second comparison, on a quieter host
+
+Commit 03ff59f0, of version 0.13.0, and fa0b7882 took turns, three each, beginning with the older and with no warm-up. Later commits were not timed.
+They were release builds, on a fresh virtual machine with 32 AMD EPYC cores that ran nothing else. Each commit was judged by its own benchmark. Each cell lists every run, in order.
+
+```sh
+./dev build release tallycast
+build/release/tallycast bench scenarios/kestrel.toml --json
+build/release/tallycast bench scenarios/dense-100.toml --json --seconds 8
+```
+
+Stolen seconds are those that the machine's cores waited for its host, summed over the cores.
+
+| | 03ff59f0 | fa0b7882 |
+| --- | --- | --- |
+| A turn's seconds | 138, 121, 117 | 121, 116, 118 |
+| Stolen seconds | 42.5, 9.3, 0.9 | 17.3, 1.4, 0.5 |
+| Their share of the cores' time | 0.96%, 0.24%, 0.02% | 0.45%, 0.04%, 0.01% |
+
+### `kestrel`, again
+
+| | 03ff59f0 | fa0b7882 |
+| --- | --- | --- |
+| Stolen seconds | 42, 9, 1 | 17, 1, 0 |
+| Wrong totals | 0, 0, 0 | 0, 0, 0 |
+| Totals still short | 0, 0, 0 | 0, 0, 0 |
+| False fresh answers | 0, 0, 0 | 0, 0, 0 |
+| Floods missed, of 762 | 0, 0, 0 | 0, 0, 0 |
+| Floods excused | 0, 0, 0 | 0, 0, 0 |
+| Unreported misses | 0, 0, 0 | 0, 0, 0 |
+| False flags | 0, 0, 0 | 0, 0, 0 |
+| Flag p50, ms | 19.2, 18.8, 18.6 | 19.0, 18.6, 18.5 |
+| Flag p99, ms | **24.7, 22.3, 20.4** | **22.5, 20.9**, 19.8 |
+| Worst flag, ms | 33.9, 24.6, 23.5 | 28.7, 26.3, 23.1 |
+| Million entries saved a second, of 40 | 40.0, 40.1, 40.1 | 40.1, 40.1, 40.1 |
+| Deliveries a second | 0, 0, 0 | 0, 0, 0 |
+| Fresh share | **0.9689, 0.9942, 0.9958** | **0.9817, 0.9968, 0.9986** |
+| Read p99, ms | **101, 26, 21** | **67, 20, 13** |
+| Apply p99, ms | **31.8, 26.7**, 16.8 | **28.6**, 19.95, 15.4 |
+| Age of own totals, p99, s | 1.97, 1.90, 1.89 | 1.96, 1.89, 1.89 |
+| Convergence, ms | 705, 335, 385 | 393, 390, 345 |
+| A replica's MiB | 124.8, 124.2, 125.2 | 127.1, 126.8, 126.5 |
+| Cores | 26.8, 25.3, 24.8 | 26.1, 24.8, 24.1 |
+
+Figures in bold, here and in the next table, missed the scenario's `[expect]`.
+
+### `dense-100`, for 8 s, again
+
+| | 03ff59f0 | fa0b7882 |
+| --- | --- | --- |
+| Stolen seconds | 0, 0, 0 | 0, 0, 0 |
+| Wrong totals | 0, 0, 0 | 0, 0, 0 |
+| Totals still short | 0, 0, 0 | 0, 0, 0 |
+| False fresh answers | 0, 0, 0 | 0, 0, 0 |
+| Floods missed, of 90 | 0, 0, 0 | 0, 0, 0 |
+| Floods excused | 0, 0, 0 | 0, 0, 0 |
+| Unreported misses | 0, 0, 0 | 0, 0, 0 |
+| False flags | 0, 0, 0 | 0, 0, 0 |
+| Flag p50, ms | 16.8, 16.8, 16.8 | 16.7, 16.7, 16.7 |
+| Flag p99, which is also the worst, ms | 17.4, 18.7, 17.2 | 17.3, 17.9, 17.3 |
+| Million entries saved a second, of 10 | 9.99, 9.99, 10.00 | 10.00, 9.99, 9.99 |
+| Million deliveries a second | 3.68, 3.68, 3.68 | 3.68, 3.68, 3.68 |
+| Fresh share | **0.9861, 0.9862, 0.9888** | **0.9848, 0.9832, 0.9848** |
+| Read p99, ms | 7.0, 7.0, 6.2 | 7.0, 7.0, 6.7 |
+| Apply p99, ms | **27.2, 26.7, 25.4** | **25.5, 26.5, 26.3** |
+| Age of own totals, p99, ms | 19.0, 19.4, 19.9 | 25.4, 26.1, 20.03 |
+| Convergence, ms | 16, 15, 13 | 14, 15, 14 |
+| A replica's MiB | 134.3, 134.8, 134.4 | 134.9, 135.2, 134.9 |
+| Cores | 21.1, 20.8, 20.2 | 20.7, 20.8, 20.4 |
+
+## The first comparison, on a disturbed host
+
+Commit 03ff59f0, of version 0.13.0, and f228599e, on the way to 0.14.0, took turns, three each, beginning with the older and with no warm-up.
 They were release builds, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Each cell lists every run, in order.
 
 **The machine's host was badly disturbed, so these runs do not show whether speed or freshness has changed.** The cores waited for it for 372 to 2,336 s in a turn, against 5 to 32 s in the [turns of the last release](figures-0.13.0.md#the-release-on-fc357ed1).
 The waiting fell from each turn to the next, which favours the newer commit. No run met its `[expect]`.
 
-## What they show
+### What these runs showed alone
 
 - **`kestrel` is not settled.** In its least disturbed run the newer commit saved its whole load and missed no flood, with a flag p99 of 30 ms, where 20 is expected. In the other two it missed 473 and 258 floods of 762, and **13 misses were unreported.** The older commit missed 759, 9 and 0, with 56 unreported, and never saved its whole load.
 - **`dense-100` is not settled.** The newer commit was 0.38, 0.54 and 0.96 fresh, and the older 0.20, 0.56 and 0.18. On a quiet host, runs for the last release were 0.91 to 0.98 fresh. The older commit gave [false fresh answers](../bugs/14701-fresh-while-a-switch-stands-still.md) in two runs, and the newer in none.
@@ -16,7 +99,7 @@ The waiting fell from each turn to the next, which favours the newer commit. No 
 Each commit was judged by its own benchmark. The newer one is stricter about unreported misses, since a weakness is no excuse while the node still promises to flag a flood of that size. It also waits until the totals hold all that was saved.
 Its checksum leaves out a replica that applies an update between giving its vector and being compared, and the report does not say how many did.
 
-## The commands
+### The commands
 
 ```sh
 ./dev build release tallycast
@@ -33,7 +116,7 @@ Stolen seconds are those that the machine's cores waited for its host, summed ov
 | Stolen seconds | 2,336, 1,264, 417 | 1,799, 778, 372 |
 | Their share of the cores' time | 23%, 15%, 6% | 18%, 10%, 5% |
 
-## `kestrel`
+### `kestrel`
 
 | | 03ff59f0 | f228599e |
 | --- | --- | --- |
@@ -59,7 +142,7 @@ Stolen seconds are those that the machine's cores waited for its host, summed ov
 
 The older commit's first run did not come to rest, and one replica did not get all of its counts. Its flag times leave out the 759 missed floods. The details of the unreported misses were not kept.
 
-## `dense-100`, for 8 s
+### `dense-100`, for 8 s
 
 | | 03ff59f0 | f228599e |
 | --- | --- | --- |
@@ -84,7 +167,7 @@ The older commit's first run did not come to rest, and one replica did not get a
 
 Two of the false answers were kept. Each lacked an update that had long been stamped, and that was applied 27 or 10 ms after the answer.
 
-## `box-400`
+### `box-400`
 
 | | 03ff59f0 | f228599e |
 | --- | --- | --- |
