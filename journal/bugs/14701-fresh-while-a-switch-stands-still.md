@@ -46,7 +46,7 @@ P4 promises stamped updates only on a healthy network, and a switch that holds f
 ## Fix
 
 Each Progress now says for how long its witness has held updates that are not on its disk, and a taker adds that time to its age. So a fresh answer has every update that had *reached two witnesses* 20 ms before, whether or not it was saved. That covers the row with 37 false answers, in which the witnesses' sender had been woken.
-In health it should cost nothing, since a taker already counted the wait of its own oldest unsaved update. Progress has four more bytes.
+Progress has four more bytes. In [three alternate runs](../runs/figures-0.14.0.md), `dense-100` was 0.983 to 0.985 fresh, against 0.986 to 0.989 with 0.13.0. This change is the likely cause, but was not timed by itself.
 
 The first version set τ itself back. A taker can date only a τ that is later than one of its last two samples of the switch's clock, so with slow disks it would have had no proof at all, and never caught up. The separate field leaves the proof of what is saved as it was.
 
