@@ -23,3 +23,4 @@ Each router has its own memory, which lasts by time. A router that overflows its
 `TwoAddresses.CountOnceHoweverBusyOtherRoutersAre` puts 250,000 records of another router between two copies. `Remembered.LastsItsTimeUpToItsLimitAndThenSaysThatItForgot` and the other tests of `TwoAddresses` try the limit.
 
 The first script could not judge in six runs on a busy machine, since the socket overflowed, as it then did under 0.13.0 too. A copy that goes on after drops had none in two runs, and was exact in both, where 0.13.0 counted twice.
+On a quiet machine the first script itself then passed twice, and showed the bug once under 0.13.0 between those runs.
